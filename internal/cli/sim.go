@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/verify/sim"
 )
 
@@ -21,6 +22,7 @@ const (
 	maxSimulatedRate  = 200_000
 
 	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a sick one"
+	timingUsage     = "change a duration of the engine, as NAME=DURATION; an unknown NAME lists them all"
 )
 
 type simReport struct {
@@ -47,12 +49,16 @@ func newSimCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.MaxNodes, "max-nodes", 50, "the most validators of a run")
 	flags.BoolVar(&options.RosterChanges, "roster-changes", false, "add joins, drains, evictions and lost disks to the family chaos")
 	flags.BoolVar(&options.ShortTerms, "short-terms", false, shortTermsUsage)
+	flags.StringSliceVar(&options.TimingSettings, "timing", nil, timingUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *seedCount < 1 || options.MinNodes < 1 || options.MinNodes > options.MaxNodes || options.MaxNodes > maxSimulatedNodes {
 			return newUsageError("expected --seeds >= 1 and 1 <= --min-nodes <= --max-nodes <= %d", maxSimulatedNodes)
 		}
 		if !slices.Contains(sim.ListFamilies(), options.Family) {
 			return newUsageError("--family %q is unknown, expected one of %s", options.Family, strings.Join(sim.ListFamilies(), ", "))
+		}
+		if _, err := step.ParseTiming(options.TimingSettings); err != nil {
+			return newUsageError("--timing: %w", err)
 		}
 		ctx, cancel := app.applyTimeout(command, 0)
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/verify/sim"
 )
 
@@ -26,6 +27,7 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	parameters, flags := addRuleFlags(command), command.Flags()
 	flags.IntVar(&parameters.Proposers, "proposers", parameters.Proposers, "validators that race at every height")
 	flags.BoolVar(&parameters.ShortTerms, "short-terms", false, shortTermsUsage)
+	flags.StringSliceVar(&options.TimingSettings, "timing", nil, timingUsage)
 	flags.Uint64Var(&options.Seed, "seed", 1, "the seed")
 	flags.IntVar(&options.NodeCount, "nodes", 300, "validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "per-machine", 4, "validators on each one-core machine")
@@ -43,7 +45,8 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	showsTimeline := flags.Bool("timeline", false, "also print each second")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.Parameters = *parameters
-		if err := errors.Join(parameters.Validate(), validateLoadOptions(&options)); err != nil {
+		_, timingErr := step.ParseTiming(options.TimingSettings)
+		if err := errors.Join(timingErr, parameters.Validate(), validateLoadOptions(&options)); err != nil {
 			return newUsageError("%w", err)
 		}
 		ctx, cancel := app.applyTimeout(command, 0)

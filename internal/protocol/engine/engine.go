@@ -11,6 +11,7 @@
 package engine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -42,6 +43,8 @@ type Config struct {
 	RootHeader *chain.Header
 	// IsDiskUnverified says that the machine shows signs of a restore or of damage, which may have cost votes.
 	IsDiskUnverified bool
+	// Timing defaults to step.DefaultTiming.
+	Timing step.Timing
 }
 
 // Engine is one validator. It passes inputs to its parts, and the effects of one part to the others.
@@ -69,7 +72,8 @@ type Engine struct {
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
 	e := &Engine{step: &step.Context{
-		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Self: config.Self, Random: config.Random,
+		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Timing: cmp.Or(config.Timing, step.DefaultTiming()),
+		Self: config.Self, Random: config.Random,
 		ReadWallClock: config.ReadWallClock, Process: config.Random.Uint64()>>1 | 1,
 	}}
 	e.chain = consensus.New(e.step, state)

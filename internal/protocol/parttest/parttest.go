@@ -52,7 +52,7 @@ func NewWithID(t testing.TB, rosterSize int, id chain.ValidatorID) *Validator {
 	state := execution.NewState(genesis, accounts)
 	v := &Validator{Context: &step.Context{
 		Genesis: genesis, Parameters: &genesis.Parameters, Random: rand.New(rand.NewPCG(1, 2)), Process: 1 << 40, Now: time.Second,
-		ReadWallClock: func() time.Time { return time.Time{} },
+		Timing: step.DefaultTiming(), ReadWallClock: func() time.Time { return time.Time{} },
 	}}
 	for _, v.Self = range validators {
 		if v.Self.ID == id || id == 0 && proposer.AssignRoles(genesis, state.Roster, 1, v.Self, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == rosterSize-1 {

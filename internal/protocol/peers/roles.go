@@ -17,10 +17,6 @@ const (
 	handoverBlocks = 6
 	// StandbyCount is the number of backups that keep ready to replace a proposer.
 	StandbyCount = 2
-	// A demoted validator ranks last for demotionTime. One that was only silent has probably been restarted.
-	demotionTime, silentDemotionTime = time.Minute, 10 * time.Second
-	// fenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
-	fenceTime = time.Second
 )
 
 // Fault is why a proposer was demoted.
@@ -153,7 +149,7 @@ func (v *View) FindDemotion(id chain.ValidatorID) (Demotion, bool) {
 // that those still on their way cannot race the backup's. That is no more than a delay, and so is safe.
 func (v *View) IsFenced(id chain.ValidatorID) bool {
 	demotion := v.demotions[id]
-	return demotion.isFencing && v.step.Now-demotion.At < fenceTime
+	return demotion.isFencing && v.step.Now-demotion.At < v.step.Timing.FenceTime
 }
 
 // ListDemotions returns the demotions in force, oldest first.
@@ -164,7 +160,7 @@ func (v *View) ListDemotions() []Demotion {
 func (v *View) expireDemotions() {
 	maps.DeleteFunc(v.demotions, func(_ chain.ValidatorID, demotion Demotion) bool {
 		age := v.step.Now - demotion.At
-		isExpired := age > demotionTime || demotion.Fault == Silent && age > silentDemotionTime
+		isExpired := age > v.step.Timing.DemotionTime || demotion.Fault == Silent && age > v.step.Timing.SilentDemotionTime
 		v.roles.isStale = v.roles.isStale || isExpired
 		return isExpired
 	})

@@ -26,7 +26,7 @@ type Span struct {
 type View struct {
 	step  *step.Context
 	chain *consensus.Chain
-	*Timing
+	*Delays
 	roundTripLimit roundTripLimit
 
 	// roster is the one that the arrays below are indexed by.
@@ -60,7 +60,7 @@ type View struct {
 // New returns a View without a roster. Call AdoptRoster before anything else.
 func New(context *step.Context, blocks *consensus.Chain) *View {
 	return &View{
-		step: context, chain: blocks, Timing: newTiming(context),
+		step: context, chain: blocks, Delays: newDelays(context),
 		receipts: map[chain.ValidatorID]message.Receipt{}, demotions: map[chain.ValidatorID]Demotion{},
 	}
 }

@@ -14,6 +14,7 @@ import (
 type Context struct {
 	Genesis       *chain.Genesis
 	Parameters    *chain.Parameters
+	Timing        Timing
 	Self          chain.Validator
 	Random        *rand.Rand
 	ReadWallClock func() time.Time

@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 const (
@@ -36,6 +37,8 @@ type clusterConfig struct {
 	isParallel bool
 	// sites has the site of each of the first nodes. It needs a machine for each validator.
 	sites []int
+	// timingSettings are for step.ParseTiming.
+	timingSettings []string
 }
 
 // Cluster is a simulated network with its validators, clients and checker.
@@ -47,6 +50,7 @@ type Cluster struct {
 	seed         uint64
 	hardware     Hardware
 	sites        []int
+	timing       step.Timing
 	genesis      *chain.Genesis
 	genesisState *execution.State
 	// format is the highest one that a process proposes if it starts now.
@@ -87,6 +91,9 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 		validators = append(validators, c.createNode().getValidator())
 	}
 	var err error
+	if c.timing, err = step.ParseTiming(config.timingSettings); err != nil {
+		return nil, err
+	}
 	if c.genesis, err = chain.NewGenesis(config.parameters, accounts, validators); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type SeedOptions struct {
 	RosterChanges bool
 	// ShortTerms sets chain.Parameters.ShortTerms.
 	ShortTerms bool
+	// TimingSettings are for step.ParseTiming.
+	TimingSettings []string
 }
 
 // RunSeed runs one seed, and returns the first violation or stall.
@@ -53,7 +55,7 @@ func RunSeed(seed uint64, options SeedOptions) error {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
-	config := clusterConfig{seed: seed, nodeCount: nodeCount, parameters: chain.DefaultParameters()}
+	config := clusterConfig{seed: seed, nodeCount: nodeCount, parameters: chain.DefaultParameters(), timingSettings: options.TimingSettings}
 	config.parameters.Proposers = []int{1, 1, siteCount}[random.IntN(3)]
 	config.parameters.ShortTerms = options.ShortTerms
 	chosen.configure(&config, random, options)

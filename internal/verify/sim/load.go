@@ -23,6 +23,8 @@ type LoadOptions struct {
 	FaultAt, FaultDuration time.Duration
 	// BurstRate is the rate that the fault "burst" adds.
 	BurstRate float64
+	// TimingSettings are for step.ParseTiming.
+	TimingSettings []string
 }
 
 // RunLoad sends the reference workload to a network whose machines take time for their work, and
@@ -35,7 +37,7 @@ func RunLoad(options LoadOptions) (*LoadReport, error) {
 	}
 	c, err := newCluster(clusterConfig{
 		seed: options.Seed, nodeCount: options.NodeCount, parameters: options.Parameters, hardware: options.Hardware,
-		hasZipfAccounts: true, isParallel: true,
+		hasZipfAccounts: true, isParallel: true, timingSettings: options.TimingSettings,
 	})
 	if err != nil {
 		return nil, err

@@ -58,6 +58,10 @@ func runSeedCatchingPanic(seed uint64, options SeedOptions) (err error) {
 }
 
 func formatCommand(seed uint64, options SeedOptions) string {
-	return fmt.Sprintf("snownet sim --family %s --seed %d --seeds 1 --min-nodes %d --max-nodes %d --roster-changes=%t --short-terms=%t",
+	command := fmt.Sprintf("snownet sim --family %s --seed %d --seeds 1 --min-nodes %d --max-nodes %d --roster-changes=%t --short-terms=%t",
 		options.Family, seed, options.MinNodes, options.MaxNodes, options.RosterChanges, options.ShortTerms)
+	for _, setting := range options.TimingSettings {
+		command += " --timing " + setting
+	}
+	return command
 }

@@ -11,17 +11,8 @@ import (
 )
 
 const (
-	initialRoundTrip, maxRoundTrip = 100 * time.Millisecond, 800 * time.Millisecond
-	// A timeout is 1.25 times the 98th percentile of the round trip, plus timeoutMargin.
-	timeoutMargin = 20 * time.Millisecond
 	// A delay has ended after minFastCount consecutive round trips of under half the usual one, over minFastTime.
 	minFastCount, minFastTime = 10, time.Second
-	// The slowest recent acknowledgement counts half as much after ackHalfLife.
-	ackHalfLife = 2 * time.Second
-	// A peer is avoided for minPenalty after one missing acknowledgement, and twice as long after each further one.
-	minPenalty, maxPenalty = 100 * time.Millisecond, 3200 * time.Millisecond
-	// In a race the first penalty must outlast the next height, which may be 400 ms later, or that one times out too.
-	minRacingPenalty = 800 * time.Millisecond
 	// lossWindow is the number of queries over which the share of unanswered ones is averaged.
 	lossWindow = 50
 	// IsConnected looks at the rounds that closed within connectedWindow of the last one.
@@ -30,8 +21,9 @@ const (
 
 // path holds the delays measured to the peers of this site, or to all peers.
 type path struct {
+	timing *step.Timing
 	// roundTrip estimates the 98th percentile of a query's round trip, but at most twice usualRoundTrip,
-	// the 67th, plus timeoutMargin. So a fifth of the peers on slow links lengthen no timeout by much.
+	// the 67th, plus TimeoutMargin. So a fifth of the peers on slow links lengthen no timeout by much.
 	roundTrip, usualRoundTrip time.Duration
 	// ackDelay is the slowest recent acknowledgement as of ackedAt. Nodes with a role are busier than most.
 	ackDelay, ackedAt time.Duration
@@ -40,7 +32,7 @@ type path struct {
 	fastSince, maxFastRoundTrip time.Duration
 }
 
-// detectEndOfDelay lowers an estimate above initialRoundTrip at once. An idle node gets too few answers for small steps.
+// detectEndOfDelay lowers an estimate above InitialRoundTrip at once. An idle node gets too few answers for small steps.
 func (p *path) detectEndOfDelay(now, roundTrip time.Duration) {
 	if 2*roundTrip >= p.usualRoundTrip {
 		p.fastCount = 0
@@ -50,7 +42,7 @@ func (p *path) detectEndOfDelay(now, roundTrip time.Duration) {
 		p.fastSince, p.maxFastRoundTrip = now, 0
 	}
 	if p.maxFastRoundTrip = max(p.maxFastRoundTrip, roundTrip); p.fastCount >= minFastCount && now-p.fastSince >= minFastTime {
-		p.usualRoundTrip, p.fastCount = min(p.usualRoundTrip, max(p.maxFastRoundTrip, initialRoundTrip)), 0
+		p.usualRoundTrip, p.fastCount = min(p.usualRoundTrip, max(p.maxFastRoundTrip, p.timing.InitialRoundTrip)), 0
 	}
 }
 
@@ -59,22 +51,22 @@ func (p *path) observeRoundTrip(now, roundTrip time.Duration) {
 	p.detectEndOfDelay(now, roundTrip)
 	switch stepSize := p.roundTrip / 25; {
 	case roundTrip > p.roundTrip:
-		p.roundTrip = min(p.roundTrip+stepSize, maxRoundTrip)
+		p.roundTrip = min(p.roundTrip+stepSize, p.timing.MaxRoundTrip)
 	case roundTrip < p.roundTrip/8: // The estimate is far off, as at the start.
 		p.roundTrip = max(p.roundTrip-stepSize/8, time.Millisecond)
 	default:
 		p.roundTrip = max(p.roundTrip-stepSize/49, time.Millisecond)
 	}
 	if stepSize := p.usualRoundTrip / 25; roundTrip > p.usualRoundTrip {
-		p.usualRoundTrip = min(p.usualRoundTrip+stepSize, maxRoundTrip)
+		p.usualRoundTrip = min(p.usualRoundTrip+stepSize, p.timing.MaxRoundTrip)
 	} else {
 		p.usualRoundTrip = max(p.usualRoundTrip-stepSize/2, time.Millisecond)
 	}
-	p.roundTrip = min(p.roundTrip, 2*p.usualRoundTrip+timeoutMargin)
+	p.roundTrip = min(p.roundTrip, 2*p.usualRoundTrip+p.timing.TimeoutMargin)
 }
 
 func (p *path) getAckDelay(now time.Duration) time.Duration {
-	return time.Duration(float64(p.ackDelay) * math.Exp2(-float64(now-p.ackedAt)/float64(ackHalfLife)))
+	return time.Duration(float64(p.ackDelay) * math.Exp2(-float64(now-p.ackedAt)/float64(p.timing.AckHalfLife)))
 }
 
 type penalty struct{ until, duration time.Duration }
@@ -84,8 +76,8 @@ type closedRound struct {
 	queryCount, answerCount int
 }
 
-// Timing measures how fast peers answer, and which of them fail to acknowledge. Every timeout derives from it.
-type Timing struct {
+// Delays measures how fast peers answer, and which of them fail to acknowledge. Every timeout derives from it.
+type Delays struct {
 	step           *step.Context
 	local, all     path
 	hasRemoteSites bool
@@ -102,109 +94,111 @@ type Timing struct {
 	reachedAt time.Duration
 }
 
-func newTiming(context *step.Context) *Timing {
-	initial := path{roundTrip: initialRoundTrip, usualRoundTrip: initialRoundTrip}
-	return &Timing{step: context, local: initial, all: initial, penalties: map[chain.ValidatorID]penalty{}}
+func newDelays(context *step.Context) *Delays {
+	initial := path{timing: &context.Timing, roundTrip: context.Timing.InitialRoundTrip, usualRoundTrip: context.Timing.InitialRoundTrip}
+	return &Delays{step: context, local: initial, all: initial, penalties: map[chain.ValidatorID]penalty{}}
 }
 
-func (t *Timing) getPath(isLocal bool) *path {
+func (d *Delays) getPath(isLocal bool) *path {
 	if isLocal {
-		return &t.local
+		return &d.local
 	}
-	return &t.all
+	return &d.all
 }
 
 // NoteRoundTrip records the time that one query and its answer spent in transit.
-func (t *Timing) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
+func (d *Delays) NoteRoundTrip(roundTrip time.Duration, isLocal bool) {
 	// Nearby peers are asked more often than the others, and must not drag the wider estimate down.
-	if !isLocal || !t.hasRemoteSites {
-		t.all.observeRoundTrip(t.step.Now, roundTrip)
+	if !isLocal || !d.hasRemoteSites {
+		d.all.observeRoundTrip(d.step.Now, roundTrip)
 	}
-	if !isLocal || !t.hasRemoteSites || t.isSiteQuorum {
-		t.reachedAt = max(t.reachedAt, t.step.Now-roundTrip)
+	if !isLocal || !d.hasRemoteSites || d.isSiteQuorum {
+		d.reachedAt = max(d.reachedAt, d.step.Now-roundTrip)
 	}
 	if isLocal {
-		t.local.observeRoundTrip(t.step.Now, roundTrip)
+		d.local.observeRoundTrip(d.step.Now, roundTrip)
 	}
 }
 
 // NoteAnswer records an answer in an open round. It counts at once, so that silent peers do not delay their own detection.
-func (t *Timing) NoteAnswer() { t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+1, t.step.Now }
+func (d *Delays) NoteAnswer() { d.closedQueryCount, d.lastClosedAt = d.closedQueryCount+1, d.step.Now }
 
 // NoteRound records a closed round.
-func (t *Timing) NoteRound(queryCount, answerCount int) {
-	t.closedQueryCount, t.lastClosedAt = t.closedQueryCount+uint64(queryCount-answerCount), t.step.Now
+func (d *Delays) NoteRound(queryCount, answerCount int) {
+	d.closedQueryCount, d.lastClosedAt = d.closedQueryCount+uint64(queryCount-answerCount), d.step.Now
 	weight := min(1, float64(queryCount)/lossWindow)
-	t.lossShare += weight * (1 - float64(answerCount)/float64(queryCount) - t.lossShare)
-	t.recentRounds = slices.DeleteFunc(t.recentRounds, func(round closedRound) bool { return round.at < t.step.Now-connectedWindow })
-	t.recentRounds = append(t.recentRounds, closedRound{t.step.Now, queryCount, answerCount})
+	d.lossShare += weight * (1 - float64(answerCount)/float64(queryCount) - d.lossShare)
+	d.recentRounds = slices.DeleteFunc(d.recentRounds, func(round closedRound) bool { return round.at < d.step.Now-connectedWindow })
+	d.recentRounds = append(d.recentRounds, closedRound{d.step.Now, queryCount, answerCount})
 }
 
 // IsConnected reports whether most queries of the latest rounds were answered in time, and one that
 // was sent after since, to another site if a quorum needs one.
 // If so, a peer's silence since then is no fault of this node or its site.
-func (t *Timing) IsConnected(since time.Duration) bool {
+func (d *Delays) IsConnected(since time.Duration) bool {
 	surplus := 0
-	for _, round := range t.recentRounds {
+	for _, round := range d.recentRounds {
 		surplus += 2*round.answerCount - round.queryCount
 	}
-	return surplus > 0 && t.reachedAt > since
+	return surplus > 0 && d.reachedAt > since
 }
 
 // GetUsualRoundTrip returns the 67th percentile of the round trip to any peer, which a fifth of slow peers barely moves.
-func (t *Timing) GetUsualRoundTrip() time.Duration { return t.all.usualRoundTrip }
+func (d *Delays) GetUsualRoundTrip() time.Duration { return d.all.usualRoundTrip }
 
 // GetLossShare returns the share of recent queries that got no answer in time.
-func (t *Timing) GetLossShare() float64 { return t.lossShare }
+func (d *Delays) GetLossShare() float64 { return d.lossShare }
 
 // GetRoundTrip returns the 98th percentile of the round trip to any peer.
-func (t *Timing) GetRoundTrip() time.Duration { return t.all.roundTrip }
+func (d *Delays) GetRoundTrip() time.Duration { return d.all.roundTrip }
 
 // GetAnswerTimeout returns how long a query that is not held may take.
-func (t *Timing) GetAnswerTimeout() time.Duration { return t.all.roundTrip*5/4 + timeoutMargin }
+func (d *Delays) GetAnswerTimeout() time.Duration {
+	return d.all.roundTrip*5/4 + d.step.Timing.TimeoutMargin
+}
 
 // GetAckTimeout returns how long an acknowledgement may take.
-func (t *Timing) GetAckTimeout(isLocal bool) time.Duration {
-	p := t.getPath(isLocal)
-	return max(p.roundTrip, p.getAckDelay(t.step.Now))*5/4 + timeoutMargin
+func (d *Delays) GetAckTimeout(isLocal bool) time.Duration {
+	p := d.getPath(isLocal)
+	return max(p.roundTrip, p.getAckDelay(d.step.Now))*5/4 + d.step.Timing.TimeoutMargin
 }
 
 // NoteAck records that from has acknowledged, in time or not, what was sent at sentAt.
-func (t *Timing) NoteAck(from chain.ValidatorID, sentAt time.Duration, isLocal bool) {
-	p := t.getPath(isLocal)
+func (d *Delays) NoteAck(from chain.ValidatorID, sentAt time.Duration, isLocal bool) {
+	p := d.getPath(isLocal)
 	// One slow peer can at most triple the timeout for the others.
-	delay := min(t.step.Now-sentAt, 3*p.roundTrip+timeoutMargin)
-	if delay > p.getAckDelay(t.step.Now) {
-		p.ackDelay, p.ackedAt = delay, t.step.Now
+	delay := min(d.step.Now-sentAt, 3*p.roundTrip+d.step.Timing.TimeoutMargin)
+	if delay > p.getAckDelay(d.step.Now) {
+		p.ackDelay, p.ackedAt = delay, d.step.Now
 	}
-	if t.step.Now-sentAt == delay && t.penalties[from].duration <= maxPenalty {
-		delete(t.penalties, from)
+	if d.step.Now-sentAt == delay && d.penalties[from].duration <= d.step.Timing.MaxPenalty {
+		delete(d.penalties, from)
 	}
 }
 
 // NoteMissingAck makes routes avoid id for a while, or until it acknowledges in time.
-func (t *Timing) NoteMissingAck(id chain.ValidatorID) {
-	if t.IsResponsive(id) {
-		shortest := minPenalty
-		if t.step.Parameters.Proposers > 1 {
-			shortest = minRacingPenalty
+func (d *Delays) NoteMissingAck(id chain.ValidatorID) {
+	if d.IsResponsive(id) {
+		shortest := d.step.Timing.MinPenalty
+		if d.step.Parameters.Proposers > 1 {
+			shortest = d.step.Timing.MinRacingPenalty
 		}
-		duration := min(max(2*t.penalties[id].duration, shortest), maxPenalty)
-		t.penalties[id] = penalty{t.step.Now + duration, duration}
+		duration := min(max(2*d.penalties[id].duration, shortest), d.step.Timing.MaxPenalty)
+		d.penalties[id] = penalty{d.step.Now + duration, duration}
 	}
 }
 
 // Avoid makes routes avoid id for a few seconds, although it acknowledges.
-func (t *Timing) Avoid(id chain.ValidatorID) {
-	t.penalties[id] = penalty{t.step.Now + maxPenalty, maxPenalty + 1}
+func (d *Delays) Avoid(id chain.ValidatorID) {
+	d.penalties[id] = penalty{d.step.Now + d.step.Timing.MaxPenalty, d.step.Timing.MaxPenalty + 1}
 }
 
 // IsResponsive reports whether routes may use id.
-func (t *Timing) IsResponsive(id chain.ValidatorID) bool { return t.step.Now >= t.penalties[id].until }
+func (d *Delays) IsResponsive(id chain.ValidatorID) bool { return d.step.Now >= d.penalties[id].until }
 
 // HasMissedAck reports whether the last acknowledgement that was due from id is missing.
-func (t *Timing) HasMissedAck(id chain.ValidatorID) bool { return t.penalties[id].duration > 0 }
+func (d *Delays) HasMissedAck(id chain.ValidatorID) bool { return d.penalties[id].duration > 0 }
 
-func (t *Timing) expirePenalties() {
-	maps.DeleteFunc(t.penalties, func(_ chain.ValidatorID, p penalty) bool { return t.step.Now > p.until+maxPenalty })
+func (d *Delays) expirePenalties() {
+	maps.DeleteFunc(d.penalties, func(_ chain.ValidatorID, p penalty) bool { return d.step.Now > p.until+d.step.Timing.MaxPenalty })
 }

@@ -1,0 +1,81 @@
+package step
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+)
+
+// Timing holds the durations of the main path, which affect speed only. Most are floors, caps or margins of a
+// timeout that follows a measured time. Nodes run with DefaultTiming, and the simulator can sweep each field.
+type Timing struct {
+	// Round trips, in package peers.
+
+	// InitialRoundTrip is the estimate before any answer, and MaxRoundTrip the cap on it.
+	InitialRoundTrip, MaxRoundTrip time.Duration
+	// TimeoutMargin is added to each timeout that is a multiple of a round trip.
+	TimeoutMargin time.Duration
+	// AckHalfLife is the time after which the slowest recent acknowledgement counts half as much.
+	AckHalfLife time.Duration
+	// Routes avoid a peer for MinPenalty after one missing acknowledgement, and twice as long after each further
+	// one, up to MaxPenalty. MinRacingPenalty outlasts the next height of a race, which would otherwise time out too.
+	MinPenalty, MinRacingPenalty, MaxPenalty time.Duration
+
+	// The failure detector, in packages peers and propose.
+
+	// A demoted validator ranks last for DemotionTime. One that was only silent has probably been restarted.
+	DemotionTime, SilentDemotionTime time.Duration
+	// FenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
+	FenceTime time.Duration
+
+	// Polls.
+
+	// The relay.
+
+	// Forwarding.
+}
+
+// DefaultTiming returns the Timing of every node.
+func DefaultTiming() Timing {
+	return Timing{
+		InitialRoundTrip: 100 * time.Millisecond, MaxRoundTrip: 800 * time.Millisecond,
+		TimeoutMargin: 20 * time.Millisecond,
+		AckHalfLife:   2 * time.Second,
+		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
+
+		DemotionTime: time.Minute, SilentDemotionTime: 10 * time.Second,
+		FenceTime: time.Second,
+
+		// Polls.
+
+		// The relay.
+
+		// Forwarding.
+	}
+}
+
+// ParseTiming returns DefaultTiming with the fields that settings name, each as FIELD=DURATION.
+func ParseTiming(settings []string) (Timing, error) {
+	timing := DefaultTiming()
+	for _, setting := range settings {
+		name, text, _ := strings.Cut(setting, "=")
+		field := reflect.ValueOf(&timing).Elem().FieldByName(name)
+		if !field.IsValid() {
+			return Timing{}, fmt.Errorf("timing %q is unknown, expected one of %s", name, strings.Join(timing.listSettings(), ", "))
+		}
+		duration, err := time.ParseDuration(text)
+		if err != nil || duration <= 0 {
+			return Timing{}, fmt.Errorf("timing %s is %q, expected a positive duration such as %s", name, text, field.Interface())
+		}
+		field.SetInt(int64(duration))
+	}
+	return timing, nil
+}
+
+func (t Timing) listSettings() (settings []string) {
+	for field, value := range reflect.ValueOf(t).Fields() {
+		settings = append(settings, fmt.Sprint(field.Name, "=", value.Interface()))
+	}
+	return settings
+}
