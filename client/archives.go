@@ -11,10 +11,12 @@ import (
 
 // ArchiveSet is the chain's record of who keeps the history.
 type ArchiveSet struct {
-	Height     uint64        `json:"height" doc:"The accepted height at which the node read the set."`
-	Members    []Archive     `json:"members,omitempty"`
-	Discarded  []HeightRange `json:"discarded,omitempty" doc:"The heights that the network no longer keeps. Only these are ever reported as pruned."`
-	IsDisabled bool          `json:"disabled,omitempty" doc:"Whether the network has no archive node by choice, and discards what exceeds its nodes' retention."`
+	Height         uint64        `json:"height" doc:"The accepted height at which the node read the set."`
+	Members        []Archive     `json:"members,omitempty"`
+	Discarded      []HeightRange `json:"discarded,omitempty" doc:"The heights that the network no longer keeps. Only these are ever reported as pruned."`
+	IsDisabled     bool          `json:"disabled,omitempty" doc:"Whether the network has no archive node by choice, and discards what exceeds its nodes' retention."`
+	EvictedNodes   []string      `json:"evicted_nodes,omitempty" doc:"Reported by archive nodes only. The evicted nodes that have neither joined nor left since, and may store blocks."`
+	UnlistedHeight uint64        `json:"unlisted_height,omitempty" doc:"Up to this height, blocks may have evicted nodes that evicted_nodes lacks."`
 }
 
 // Archive is one data directory that keeps all history.

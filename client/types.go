@@ -203,9 +203,10 @@ type Demotion struct {
 
 // InvalidProposal describes a block that the reporting node has rejected.
 type InvalidProposal struct {
-	Proposer   string `json:"proposer"`
-	Height     uint64 `json:"height"`
-	TimeUnixMs int64  `json:"time_unix_ms" doc:"The block's time, by its proposer's clock."`
+	Proposer        string `json:"proposer"`
+	Height          uint64 `json:"height"`
+	TimeUnixMs      int64  `json:"time_unix_ms" doc:"The block's time, by its proposer's clock."`
+	FirstTimeUnixMs int64  `json:"first_time_unix_ms,omitempty" doc:"The earliest time of this block and of the rejected blocks that it has displaced from the list."`
 }
 
 // Disagreement describes an undecided block that the reporting node finds invalid.

@@ -133,6 +133,9 @@ func (s *session) addArchiveStatus(status *client.Status) {
 	view := s.syncClient.GetChainView()
 	if view.Roster != nil {
 		status.ArchiveSet = &client.ArchiveSet{Height: view.Height, IsDisabled: view.Archives.IsDisabled(), Discarded: convertRanges(view.Archives.ListDiscarded())}
+		if status.Archive {
+			status.ArchiveSet.EvictedNodes, status.ArchiveSet.UnlistedHeight = view.Archives.ListEvictedNames(), view.Archives.GetUnlistedHeight()
+		}
 		for _, archive := range view.Archives.List() {
 			status.ArchiveSet.Members = append(status.ArchiveSet.Members, client.Archive{Name: archive.Name, Instance: archive.Instance.String()})
 		}

@@ -3,7 +3,7 @@
 //
 // The set is chain state, and a change applies with its block. It begins empty, which means that no
 // copy of the history is known. Only chain.DisableArchives removes the last archive. Changes of the
-// roster do not affect it. A Set is immutable and may be shared: Apply returns a new one.
+// roster add and remove no archive, but evicted nodes are listed as possible holders. A Set is immutable and may be shared: Apply returns a new one.
 package archiveset
 
 import (
@@ -27,6 +27,7 @@ type Set struct {
 	isDisabled bool
 	// addedAt and removedAt are the heights of the last blocks that added and removed an archive.
 	addedAt, removedAt uint64
+	evictions          evictions
 }
 
 // List returns the archives, oldest first. The caller must not modify them.
@@ -102,8 +103,8 @@ func (s *Set) isStale(height uint64, change chain.RosterChange) bool {
 	return change.RequestHeight >= height || change.RequestHeight < s.removedAt || givesUpBlocks && change.RequestHeight < s.addedAt
 }
 
-// AppendEncoded appends isDisabled(1) addedAt(8) removedAt(8), the counted list of archives, and the counted list of
-// discarded ranges, each first(8) last(8). Digests and commitments depend on these bytes.
+// AppendEncoded appends isDisabled(1) addedAt(8) removedAt(8), the counted list of archives, the counted list of
+// discarded ranges, each first(8) last(8), and the evictions. Digests and commitments depend on these bytes.
 func (s *Set) AppendEncoded(buffer []byte) []byte {
 	if buffer = append(buffer, 0); s.isDisabled {
 		buffer[len(buffer)-1] = 1
@@ -117,7 +118,7 @@ func (s *Set) AppendEncoded(buffer []byte) []byte {
 	for _, heights := range s.discarded {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, heights.First), heights.Last)
 	}
-	return buffer
+	return s.evictions.appendEncoded(buffer)
 }
 
 // Read reads what AppendEncoded wrote. The result is usable only if reader has no error.
@@ -137,5 +138,6 @@ func Read(reader *wire.Reader) *Set {
 		}
 		s.discarded = append(s.discarded, heights)
 	}
+	s.evictions = readEvictions(reader)
 	return s
 }

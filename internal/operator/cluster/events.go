@@ -72,6 +72,7 @@ func findDisputedHeights(statuses []NodeStatus) map[string]uint64 {
 		for _, proposal := range status.Detail.InvalidProposals {
 			// A block from before the process began may belong to an earlier epoch.
 			if proposal.Height > headHeight && proposal.TimeUnixMs >= status.Detail.StartedAtUnixMs {
+				proposal.FirstTimeUnixMs = 0 // It differs between the dissenters of one block.
 				dissenters[proposal] = append(dissenters[proposal], status.Name)
 			}
 		}

@@ -24,6 +24,12 @@ func (s *State) applyChanges(base *tip, header *chain.Header, changes []chain.Ro
 		return nil, nil, err
 	}
 	result := &Result{Roster: nextRoster, Schedule: base.schedule, Archives: base.archives, Ancestry: base.ancestry}
+	if base.format < chain.Format1 && header.Format >= chain.Format1 {
+		result.Archives = result.Archives.WithUnlistedHeight(base.height)
+	}
+	if header.Format >= chain.Format1 {
+		result.Archives = result.Archives.RecordEvictions(header.Height, applied)
+	}
 	if header.HasResult() {
 		var ruleChanges []chain.RosterChange
 		result.Schedule, ruleChanges = base.schedule.Apply(nextRoster, header.Height, changes)

@@ -101,6 +101,15 @@ func TestEvictionRemovesNoArchive(t *testing.T) {
 	r.acceptBlock(r.buildArchiveChange(chain.AddArchive, 1))
 	require.Len(t, r.acceptBlock(chain.RosterChange{Kind: chain.Evict, RequestHeight: 1, Validator: r.validators[0]}).Changes, 1)
 	require.Equal(t, 1, r.old.Archives.Count())
+	require.Equal(t, []string{r.validators[0].Name}, r.old.Archives.ListEvictedNames())
+	require.Zero(t, r.old.Archives.GetUnlistedHeight())
+}
+
+func TestEvictionsBeforeTheSwitchAreUnlisted(t *testing.T) {
+	r, _ := newFormat0Rollout(t, 3)
+	switchHeight := r.acceptBlock().Height
+	r.acceptBlock()
+	require.Equal(t, switchHeight-1, r.old.Archives.GetUnlistedHeight())
 }
 
 func TestCommitmentCoversTheArchivesAndTheAncestry(t *testing.T) {

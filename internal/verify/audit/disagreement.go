@@ -72,15 +72,17 @@ func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timelin
 
 // findSplitHeights returns the heights of the blocks that over a fifth of the roster rejected, and over a fifth did not.
 // Whichever side is faulty, under 80% was up. A node remembers only its last rejection of each proposer, so the
-// result has the time from which there may have been earlier ones: the start of the first process that rejected the block.
+// result has the time from which there may have been earlier ones: the earliest of findFirstRejection among the dissenters.
 func (a *auditor) findSplitHeights(timeline events.Timeline) map[uint64]int64 {
-	startTimes, rosterSize := map[client.InvalidProposal]map[string]int64{}, 0
+	firstTimes, rosterSize := map[client.InvalidProposal]map[string]int64{}, 0
 	addProcess := func(name string, process events.Process) {
 		for _, proposal := range process.InvalidProposals {
-			if startTimes[proposal] == nil {
-				startTimes[proposal] = map[string]int64{}
+			unixMs := findFirstRejection(process, proposal)
+			proposal.FirstTimeUnixMs = 0 // It differs between the dissenters of one block.
+			if firstTimes[proposal] == nil {
+				firstTimes[proposal] = map[string]int64{}
 			}
-			startTimes[proposal][name] = cmp.Or(startTimes[proposal][name], process.StartedUnixMs)
+			firstTimes[proposal][name] = min(cmp.Or(firstTimes[proposal][name], unixMs), unixMs)
 		}
 	}
 	for _, event := range timeline {
@@ -93,7 +95,7 @@ func (a *auditor) findSplitHeights(timeline events.Timeline) map[uint64]int64 {
 		rosterSize = max(rosterSize, view.status.RosterSize)
 	}
 	splitSince := map[uint64]int64{}
-	for proposal, dissenters := range startTimes {
+	for proposal, dissenters := range firstTimes {
 		// The roster may have changed since the block, and timeline lacks the members that no command has started.
 		if inventory.IsRosterSplit(len(dissenters), rosterSize) || inventory.IsRosterSplit(len(dissenters), countMembersAt(timeline, proposal.TimeUnixMs)) {
 			unixMs := slices.Min(slices.Collect(maps.Values(dissenters)))
@@ -101,6 +103,19 @@ func (a *auditor) findSplitHeights(timeline events.Timeline) map[uint64]int64 {
 		}
 	}
 	return splitSince
+}
+
+// findFirstRejection returns a lower bound on the times of proposal and of the rejected blocks that process no longer lists.
+func findFirstRejection(process events.Process, proposal client.InvalidProposal) int64 {
+	unixMs := proposal.TimeUnixMs
+	for _, listed := range process.InvalidProposals {
+		if listed.FirstTimeUnixMs == 0 { // The event was logged by release 3.
+			return process.StartedUnixMs
+		} else if listed.FirstTimeUnixMs < listed.TimeUnixMs {
+			unixMs = min(unixMs, listed.FirstTimeUnixMs)
+		}
+	}
+	return unixMs - blockClockMarginMs
 }
 
 func countMembersAt(timeline events.Timeline, unixMs int64) (memberCount int) {

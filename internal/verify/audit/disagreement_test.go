@@ -75,3 +75,23 @@ func TestDisagreementIsJudgedByTheRosterOfItsTime(t *testing.T) {
 		assert.Equal(t, finding.Unchecked, n.runAudit().Promises[latency].Verdict, "%d later members", n.laterMemberCount)
 	}
 }
+
+// A transfer is late at 50 s. Two of five nodes, which have run since 0 s, reject a block at 100 s.
+func TestDisagreementDoesNotCoverAViolationBeforeTheFirstRejection(t *testing.T) {
+	for firstRejectionMs, expected := range map[int64]finding.Verdict{100_100: finding.Fail, 70_000: finding.Fail, 50_100: finding.Unchecked} {
+		n := newFakeNetwork(t, 5)
+		n.addAnswer(50_000, "n0", 3*time.Second)
+		n.addAnswer(99_000, "n0", 100*time.Millisecond)
+		n.addAnswer(100_000, "n0", 3500*time.Millisecond)
+		for _, node := range n.nodes {
+			node.blocks[1].TimeUnixMs = n.baseUnixMs + 99_050
+		}
+		for index, firstMs := range []int64{firstRejectionMs, 100_100} {
+			n.nodes[3+index].startedAtUnixMs = n.baseUnixMs
+			n.nodes[3+index].invalidProposals = []client.InvalidProposal{{Proposer: "n0", Height: 3, TimeUnixMs: n.baseUnixMs + 100_100, FirstTimeUnixMs: n.baseUnixMs + firstMs}}
+		}
+		promise := n.runAudit().Promises[latency]
+		assert.Equal(t, expected, promise.Verdict, "first rejection at %d ms", firstRejectionMs)
+		assert.LessOrEqual(t, promise.ViolationCount, 1, "the transfer during the disagreement is no violation")
+	}
+}

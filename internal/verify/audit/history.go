@@ -10,7 +10,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -65,7 +64,7 @@ func (a *auditor) checkHistory() error {
 	if err != nil {
 		return err
 	}
-	evictedNames := a.reference.roster.listEvictedNames(timeline)
+	evictedNames, unlistedHeight := a.reference.roster.listEvictedNames(), uint64(0)
 	var ranges []client.HeightRange
 	var archiveSet client.ArchiveSet
 	var answeringArchive, silentArchive, emptyArchive string
@@ -84,6 +83,9 @@ func (a *auditor) checkHistory() error {
 		}
 		if isArchive := node.Archive || view.status.Archive; isArchive && hasReported {
 			answeringArchive, archiveStatuses = node.Name, append(archiveStatuses, view.status)
+			if set := view.status.ArchiveSet; set != nil {
+				evictedNames, unlistedHeight = append(evictedNames, set.EvictedNodes...), max(unlistedHeight, set.UnlistedHeight)
+			}
 		} else if isArchive && isEmpty {
 			emptyArchive = node.Name
 		} else if isArchive {
@@ -93,6 +95,8 @@ func (a *auditor) checkHistory() error {
 	if answeringArchive == "" { // Only an archive node that answers has searched its peers.
 		silentArchive = cmp.Or(silentArchive, emptyArchive)
 	}
+	states := timeline.GetLastStates()
+	evictedNames = slices.DeleteFunc(evictedNames, func(name string) bool { return states[name] != nil && states[name].Left })
 	for _, discarded := range archiveSet.Discarded {
 		a.findings.addNote(durability, "heights %d to %d are discarded", discarded.First, discarded.Last)
 	}
@@ -104,6 +108,9 @@ func (a *auditor) checkHistory() error {
 		case answeringArchive != "" && len(holders) > 0:
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: holders[0], Height: gap.First},
 				"no node that answers stores heights %d to %d: start or drain %s, which may store them (such nodes in all: %d)", gap.First, gap.Last, holders[0], len(holders))
+		case answeringArchive != "" && gap.First <= unlistedHeight+a.genesis.Parameters.Depth && unlistedHeight > 0:
+			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: answeringArchive, Height: gap.First},
+				"no node that answers stores heights %d to %d: start any validator that was evicted up to height %d, which the chain does not list", gap.First, gap.Last, unlistedHeight)
 		case answeringArchive != "":
 			a.findings.recordViolation(checkHistory, finding.Location{Node: answeringArchive, Height: gap.First},
 				"the accepted blocks at heights %d to %d are lost: neither the archive node %s nor any other node stores them", gap.First, gap.Last, answeringArchive)
@@ -169,11 +176,10 @@ func (a *auditor) checkStoredBlocks(ctx context.Context) {
 	})
 }
 
-// listEvictedNames returns the nodes whose last replayed change is an eviction, and that have not left according to timeline.
-func (h *rosterHistory) listEvictedNames(timeline events.Timeline) (names []string) {
-	states := timeline.GetLastStates()
+// listEvictedNames returns the nodes whose last replayed change is an eviction.
+func (h *rosterHistory) listEvictedNames() (names []string) {
 	for name, changes := range h.changes {
-		if changes[len(changes)-1].kind == changeEvict && (states[name] == nil || !states[name].Left) {
+		if changes[len(changes)-1].kind == changeEvict {
 			names = append(names, name)
 		}
 	}

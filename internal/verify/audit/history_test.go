@@ -1,14 +1,12 @@
 package audit
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -79,9 +77,12 @@ func TestBlocksAreNotLostIfTheirHoldersEvictionIsAmongThem(t *testing.T) {
 		node.historyFrom = 3
 		node.blocks[0].RosterChanges = []client.RosterChange{{Kind: changeEvict, Name: "unlisted"}}
 	}
-	var violation error
-	if n.runAudit().Promises[durability].Verdict == finding.Fail {
-		violation = errors.New("the audit calls heights lost that the evicted node may store")
-	}
-	knownissue.ExpectFailure(t, "audit-misses-evicted-holder", violation)
+	n.nodes[0].archiveSet = &client.ArchiveSet{EvictedNodes: []string{"unlisted"}}
+	checkIncomplete(t, n.runAudit(), durability, "start or drain unlisted")
+
+	n.addEvents([]timedEvent{{5000, events.Leave, "unlisted"}})
+	checkVerdict(t, n.runAudit(), durability, finding.Fail, "heights 1 to 2 are lost")
+
+	n.nodes[0].archiveSet = &client.ArchiveSet{UnlistedHeight: 1}
+	checkIncomplete(t, n.runAudit(), durability, "evicted up to height 1")
 }
