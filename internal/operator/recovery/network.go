@@ -64,6 +64,8 @@ type recoverer struct {
 	beganAt  time.Time
 	releases []cluster.ReleaseSummary
 	release  host.Release
+	// stoppedAt is when the last node was stopped from which an old validator could get a block.
+	stoppedAt time.Time
 	// runningNames are the nodes that had caught up and were not cut off when the recovery began.
 	runningNames []string
 	applyAction  func(context.Context, host.ActionRequest) ([]string, error)
@@ -130,7 +132,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	if err := network.MigrateNodes(ctx, r.release.Name); err != nil {
 		return nil, err
 	}
-	stoppedAt := time.Now()
+	r.stoppedAt = time.Now()
 	if err := network.CreateRestoredNodes(ctx, r.release.Name, r.guard.destroyedNodes); err != nil {
 		return nil, fmt.Errorf("create the nodes of restored data directories: %w; no epoch was started, and the nodes stay stopped", err)
 	}
@@ -146,9 +148,6 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		return nil, cause
 	} else if err != nil {
 		return nil, err
-	}
-	if r.report.StartsEpoch && r.guard.mayAnyValidatorRun(r.report.Plan) { // Its answers must be unconfirmed before the new epoch gives any.
-		clock.Sleep(ctx, time.Until(stoppedAt.Add(client.MaxConfirmationAge)))
 	}
 	expectedShare := float64(len(r.nodes)-len(r.report.Forked)) / float64(len(r.members))
 	return r.report, network.StartRecovered(ctx, cluster.DefaultMinReady*expectedShare)
@@ -299,6 +298,9 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err == nil && plan.StartsEpoch {
 		err = r.network.RecordRecovery(ctx, cluster.RecoveryRecord{Epoch: plan.Epoch, Members: plan.Survivors, DestroyedInstances: r.guard.recorded.DestroyedInstances})
 	}
+	if err == nil && plan.StartsEpoch {
+		err = r.waitUntilOldAnswersAreUnconfirmed(ctx)
+	}
 	if err == nil {
 		r.disks.planEpoch = &plan.Epoch
 		err = errors.Join(runForEach(plan.Survivors, func(_ int, name string) error { return plan.Apply(ctx, r.disks, name) })...)
@@ -311,6 +313,15 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	}
 	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
+	}
+	return context.Cause(ctx)
+}
+
+// waitUntilOldAnswersAreUnconfirmed must precede the first write of the epoch's block: after an interruption,
+// any command that starts a survivor starts that epoch.
+func (r *recoverer) waitUntilOldAnswersAreUnconfirmed(ctx context.Context) error {
+	if r.guard.mayAnyValidatorRun(r.report.Plan) {
+		clock.Sleep(ctx, time.Until(r.stoppedAt.Add(client.MaxConfirmationAge)))
 	}
 	return context.Cause(ctx)
 }

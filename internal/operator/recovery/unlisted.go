@@ -225,6 +225,7 @@ func (r *recoverer) runContactNodes(ctx context.Context, start host.ActionReques
 	}
 	r.waitForContact(ctx, r.guard.Filter(func(node inventory.NodeStatus) bool { return slices.Contains(started, node.Name) }))
 	_, err = r.applyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Stop, Names: start.Names})
+	r.stoppedAt = time.Now()
 	return errors.Join(err, context.Cause(ctx))
 }
 
