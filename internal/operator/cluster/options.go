@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"net/netip"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -83,7 +85,8 @@ func (o UpOptions) Validate() error {
 	require(o.RetentionBytes == 0 || o.RetentionBytes >= nodeconfig.MinRetentionBytes, "retention of %d bytes must be at least %d", o.RetentionBytes, nodeconfig.MinRetentionBytes)
 	require(o.ReceiveInterval >= 0 && o.ReceiveInterval <= maxReceiveInterval, "receive interval %s must be 0 to %s", o.ReceiveInterval, maxReceiveInterval)
 	require(o.MinReady >= 0 && o.MinReady <= 1, "min-ready %g must be above 0 and at most 1", o.MinReady)
-	require(len(o.SiteRoundTrips) == 0 || len(o.HostAddresses) == 0, "site round trips are emulated on one machine only, not with hosts")
+	require(len(o.SiteRoundTrips) == 0 || !slices.ContainsFunc(o.HostAddresses, mayBeRemote),
+		"site round trips are emulated on one machine only, not with hosts, unless all have loopback addresses")
 	for _, roundTrip := range o.SiteRoundTrips {
 		require(roundTrip >= 0 && roundTrip <= maxRoundTrip, "site round trip %s must be 0 to %s", roundTrip, maxRoundTrip)
 	}
@@ -174,4 +177,10 @@ func (o UpOptions) chooseGenesisParameters() chain.Parameters {
 		return o.Origin.Genesis.Parameters
 	}
 	return o.mergeParameters(chain.DefaultParameters()).Upgrade()
+}
+
+// mayBeRemote reports whether hostAddress is anything but a loopback ip:port.
+func mayBeRemote(hostAddress string) bool {
+	address, err := netip.ParseAddrPort(hostAddress)
+	return err != nil || !address.Addr().IsLoopback()
 }
