@@ -15,6 +15,7 @@ type ArchiveSet struct {
 	Members        []Archive     `json:"members,omitempty"`
 	Discarded      []HeightRange `json:"discarded,omitempty" doc:"The heights that the network no longer keeps. Only these are ever reported as pruned."`
 	IsDisabled     bool          `json:"disabled,omitempty" doc:"Whether the network has no archive node by choice, and discards what exceeds its nodes' retention."`
+	IsMigrated     bool          `json:"migrated,omitempty" doc:"Whether the chain began before the archive set existed. An archive node that has been down since then is no member."`
 	EvictedNodes   []string      `json:"evicted_nodes,omitempty" doc:"Reported by archive nodes only. The evicted nodes that have neither joined nor left since, and may store blocks."`
 	UnlistedHeight uint64        `json:"unlisted_height,omitempty" doc:"Up to this height, blocks may have evicted nodes that evicted_nodes lacks."`
 }

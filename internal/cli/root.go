@@ -44,6 +44,7 @@ var commandGroups = []struct {
 		newAddCommand,
 		newDrainCommand,
 		newDiscardCommand,
+		newDisableArchivesCommand,
 		newAdoptHistoryCommand,
 		newRestartCommand,
 		newFaultCommand,

@@ -70,7 +70,7 @@ func (n *Node) removeUnregisteredRole() {
 }
 
 func newChainView(state *execution.State) statesync.ChainView {
-	return statesync.ChainView{Height: state.Height, Format: state.Format, Roster: state.Roster, Archives: state.Archives}
+	return statesync.ChainView{Height: state.Height, Format: state.Format, IsMigrated: state.Ancestry.GetBase().Height > 0, Roster: state.Roster, Archives: state.Archives}
 }
 
 // publishChainView passes the accepted state to state sync, and applies a change of the role first.

@@ -133,6 +133,7 @@ func (s *session) addArchiveStatus(status *client.Status) {
 	view := s.syncClient.GetChainView()
 	if view.Roster != nil {
 		status.ArchiveSet = &client.ArchiveSet{Height: view.Height, IsDisabled: view.Archives.IsDisabled(), Discarded: convertRanges(view.Archives.ListDiscarded())}
+		status.ArchiveSet.IsMigrated = view.IsMigrated
 		if status.Archive {
 			status.ArchiveSet.EvictedNodes, status.ArchiveSet.UnlistedHeight = view.Archives.ListEvictedNames(), view.Archives.GetUnlistedHeight()
 		}

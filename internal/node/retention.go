@@ -90,7 +90,7 @@ func (s *session) describeExcessHistory() string {
 	}
 	names := s.node.role.set.Load().ListNames()
 	if len(names) == 0 {
-		return effect + ", since the chain names no archive node; run 'snownet up' or 'snownet add --archive'"
+		return effect + ", since the chain names no archive node; run 'snownet up', 'snownet disable-archives' or 'snownet add --archive'"
 	}
 	return fmt.Sprintf("%s that no archive node (%s) is known to store; start that node and give it disk space, run 'snownet add --archive', "+
 		"or give it up with 'snownet drain' or 'snownet host remove --force'", effect, strings.Join(names, ", "))

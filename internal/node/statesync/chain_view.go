@@ -12,6 +12,8 @@ import (
 type ChainView struct {
 	Height uint64
 	Format chain.FormatVersion
+	// IsMigrated says that the chain has chain.Format0 blocks.
+	IsMigrated bool
 	// Roster is nil, and Archives is empty, until the node has loaded its state.
 	Roster   *roster.Roster
 	Archives *archiveset.Set

@@ -125,9 +125,36 @@ func (n *Network) applyArchiveSettings(ctx context.Context, statuses []NodeStatu
 	}
 }
 
-// planDisabledArchives disables the archives, unless one has been added. It then discards the heights below
-// the oldest stored block, which a generated or migrated network lacks from its start.
+// DisableArchives is the operator's confirmation that a network without an archive node has none that is unknown either.
+func (n *Network) DisableArchives(ctx context.Context) error {
+	ctx, endCommand, err := n.beginCommand(ctx)
+	if err != nil {
+		return err
+	}
+	defer endCommand()
+	return n.changeArchiveSet(ctx, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
+		if !slices.ContainsFunc(current.Nodes, NodeStatus.IsServing) {
+			return nil, errNoQuorum
+		} else if current.MayHaveArchive() {
+			return nil, errors.New("the network has an archive node, or a silent host may have one; see 'snownet status'")
+		}
+		return planConfirmedDisabledArchives(current)
+	})
+}
+
+// planDisabledArchives is planConfirmedDisabledArchives if the chain proves that no archive node is unknown.
+// A migrated chain does not: release 1 stores no name of an evicted one, and later releases may have forgotten it.
 func planDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
+	if set := current.GetArchiveSet(); set.IsMigrated && !set.IsDisabled && !current.MayHaveArchive() {
+		return nil, errors.New("an evicted node that was started by hand under an earlier release may be an archive, so three nodes keep each block. " +
+			"Start that node or, if there is none, run 'snownet disable-archives'")
+	}
+	return planConfirmedDisabledArchives(current)
+}
+
+// planConfirmedDisabledArchives disables the archives, unless one has been added. It then discards the heights below
+// the oldest stored block, which a generated or migrated network lacks from its start.
+func planConfirmedDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
 	_, isKnown := current.FindArchiveSetSource()
 	hasUnknownRoles := len(current.SilentHosts) > 0 || slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.Unmanaged && status.Detail == nil })
 	switch set := current.GetArchiveSet(); {
