@@ -63,4 +63,4 @@ Users pay with one more command: a deleted directory or subdirectory no longer s
 - **The refusal in a `cp -a` copy advised `--adopt`,** which deleted the original's key and took its data. The first fix refused only while the owner was at its recorded path,
   and so took the data of a renamed one. Nothing proves that an owner is gone, so adoption now always refuses, until the user deletes the labels behind the link.
   Copying the target instead was rejected: data is linked because it does not fit the root directory's disk.
-- **Only `up` and `add` checked a release's SHA-256.** `restart` and the faults that start a node now do so before they stop any. An agent's automatic start, `drain` and the restarts of `churn` do not.
+- **Only `up` and `add` checked a release's SHA-256.** `restart` and the faults that start a node now do so before they stop any. Automatic starts, `drain` and `churn` bypassed that, so the host now also records the hash at a node's first start, and checks it at each later one.

@@ -13,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestNewNetworkDoesNotReuseTheLinkedReleaseOfADeletedOne(t *testing.T) {
@@ -103,9 +102,5 @@ func TestDrainDoesNotStartAReleaseWhoseBinaryWasReplaced(t *testing.T) {
 	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.getPath("releases", host.DefaultRelease)))
 	_, err := network.Drain(t.Context(), selectNames("n3"))
 	require.NoError(t, err)
-	var violation error
-	if _, err := os.Stat(previousOutputPath); err == nil {
-		violation = errors.New("n3 has started the replaced binary")
-	}
-	knownissue.ExpectFailure(t, "replaced-binary-starts", violation)
+	require.NoFileExists(t, previousOutputPath, "n3 has started the replaced binary")
 }

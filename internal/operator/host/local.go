@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -71,7 +73,8 @@ type Local struct {
 	options     Options
 	probeClient *http.Client
 	// inspectedReleases maps a release's name to its inspectedRelease.
-	inspectedReleases sync.Map
+	inspectedReleases  sync.Map
+	releaseInspections singleflight.Group
 }
 
 // NewLocal returns the Host of options.RootDirectory.

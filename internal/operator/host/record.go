@@ -42,6 +42,8 @@ type record struct {
 	HasRunMarker bool `json:"has_run_marker,omitempty"`
 	// ReleaseStartedAtUnixMs is the time of the first start on Release, or 0 before it.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
+	// ReleaseSHA256 is the binary of that first start. No later one runs another.
+	ReleaseSHA256 chain.Hash `json:"release_sha256,omitzero"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
 	// ReplacedInstances is NodeStatus.ReplacedInstances.

@@ -59,12 +59,23 @@ func (r Release) CheckSupported() error {
 
 // checkReleaseIsSupported is Release.CheckSupported for the named release.
 func (l *Local) checkReleaseIsSupported(name string) error {
-	// This avoids hashing the binary at each start.
-	if stored, _ := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name)); stored.Program.PeerProtocol >= p2p.ProtocolVersion {
-		return nil
-	}
 	release, err := l.inspectRelease(name)
 	return cmp.Or(err, release.CheckSupported())
+}
+
+// errReplacedBinary is the cause of the error of bindBinary.
+var errReplacedBinary = errors.New("restore that binary, or add this one under another name and pass that as --to-release")
+
+// bindBinary sets current.ReleaseSHA256, which the caller writes. It fails if the node has run another binary under that name.
+func (l *Local) bindBinary(current *record) error {
+	release, err := l.inspectRelease(current.Release)
+	if err != nil {
+		return err
+	}
+	if current.ReleaseSHA256 = cmp.Or(current.ReleaseSHA256, release.SHA256); current.ReleaseSHA256 != release.SHA256 {
+		return fmt.Errorf("release %q has SHA-256 %.16s, but %s has run it as %.16s: %w", release.Name, release.SHA256, current.Name, current.ReleaseSHA256, errReplacedBinary)
+	}
+	return nil
 }
 
 // inspectedRelease is valid while the file has the same identity, size and modification time.
@@ -93,7 +104,13 @@ func (l *Local) ListReleases() ([]Release, error) {
 	return releases, nil
 }
 
+// inspectRelease hashes a binary once, however many nodes start at the same time.
 func (l *Local) inspectRelease(name string) (Release, error) {
+	release, err, _ := l.releaseInspections.Do(name, func() (any, error) { return l.readRelease(name) })
+	return release.(Release), err
+}
+
+func (l *Local) readRelease(name string) (Release, error) {
 	path := l.getPath(releasesDirectoryName, name)
 	file, err := os.Stat(path)
 	if err != nil {
@@ -261,7 +278,7 @@ func (l *Local) changeRelease(current *record, name string) error {
 			return err
 		}
 	}
-	current.Release, current.ReleaseStartedAtUnixMs = name, 0
+	current.Release, current.ReleaseStartedAtUnixMs, current.ReleaseSHA256 = name, 0, chain.Hash{}
 	return nil
 }
 

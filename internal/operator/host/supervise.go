@@ -57,7 +57,7 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 		}
 		logger.Warn("starting a node that should run", "node", name, "reason", current.explainExit())
 		err := l.startNode(ctx, current, ActionRequest{})
-		if errors.Is(err, ErrObsoleteRelease) { // Only an operator can resolve it, so the status must show it.
+		if errors.Is(err, ErrObsoleteRelease) || errors.Is(err, errReplacedBinary) { // Only an operator can resolve it, so the status must show it.
 			current.StartFailure = err.Error()
 			return errors.Join(err, current.write())
 		}

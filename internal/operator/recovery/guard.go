@@ -13,7 +13,7 @@ import (
 
 // resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
 // its port. It names a node's replaced instances if it has some and its current one is available, and otherwise also the
-// current one. It fails if that one runs, or is named by a host that has it, unless the argument repeats an earlier declaration.
+// current one. It fails if that one runs, or is named by a host that has it.
 func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
 	var instances []chain.InstanceID
 	for _, text := range destroyed {
@@ -22,15 +22,12 @@ func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
 			if hostName, _, _ := net.SplitHostPort(node.Host); text != node.Host && text != hostName && text != node.Name {
 				continue
 			}
-			replaced := g.listIntactInstances(node)
-			isListed, instances = true, append(instances, replaced...)
+			isListed, instances = true, append(instances, g.listIntactInstances(node)...)
 			isRunning := node.Detail != nil || node.PID != 0 && !node.HostUnreachable
 			switch isAvailable := isRunning || node.Disk.IsAvailable(); {
-			case isAvailable && len(replaced) > 0:
+			case isAvailable && len(node.ReplacedInstances) > 0: // An interrupted recovery may have recorded them already.
 			case isRunning || text != node.Name && !node.HostUnreachable && !node.Unmanaged && !node.RecordMissing && node.IsPresent():
-				if isRepeated := isAvailable && len(node.ReplacedInstances) > 0; !isRepeated {
-					return fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
-				}
+				return fmt.Errorf("%s is not destroyed: %s or its host answers", text, node.Name)
 			default:
 				if g.destroyedNodes = append(g.destroyedNodes, node.Name); node.RecordMissing { // The next start replaces it.
 					instances = append(instances, node.Instance)
@@ -99,7 +96,7 @@ func (g quorumGuard) listLostNodes() []string {
 }
 
 func (g quorumGuard) describeUnreadable(names []string) error {
-	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); mount or repair them, or free space. If they are lost, name those nodes with --destroyed",
+	return fmt.Errorf("the disks of %s may be intact, but cannot be read (%s); mount or repair them, or free space. If they are lost, name those nodes with --destroyed, or run 'snownet fault wipe' on one that was created again",
 		inventory.FormatNames(names), g.unreadable[names[0]])
 }
 

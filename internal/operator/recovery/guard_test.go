@@ -14,7 +14,6 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -185,15 +184,10 @@ func TestNewEpochWaitsOnlyIfAValidatorMayRun(t *testing.T) {
 	require.True(t, guard.mayAnyValidatorRun(plan))
 }
 
-// The same argument is also the way to give up the current disk of a stopped node.
 func TestRepeatedNodeNameKeepsItsCurrentInstance(t *testing.T) {
 	guard, _ := buildSituation("iiw")
 	guard.recorded.DestroyedInstances = []chain.InstanceID{{2}}
 	guard.Nodes[2].Disk.Reason, guard.Nodes[2].ReplacedInstances = label.Available, []chain.InstanceID{{2}}
 	require.NoError(t, guard.resolveDestroyed([]string{"n2"}))
-	var violation error
-	if len(guard.destroyedNodes) > 0 {
-		violation = fmt.Errorf("the current instances of %v count as destroyed", guard.destroyedNodes)
-	}
-	knownissue.ExpectFailure(t, "repeated-destroyed-node", violation)
+	require.Empty(t, guard.destroyedNodes)
 }
