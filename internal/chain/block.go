@@ -7,8 +7,8 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// MaxBlockTransfers bounds a block at about 400 KB.
-const MaxBlockTransfers = 4096
+// MaxBlockTransfers is the greatest Parameters.BlockTransfers. Such a block has 2.4 MB, and fits in one peer message.
+const MaxBlockTransfers = 24576
 
 // Block is a header, then a count and the roster changes, then a count and the transactions.
 type Block struct {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -28,6 +29,9 @@ const (
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
 
+// DefaultBlockTransfers is the default of Parameters.BlockTransfers, and MinBlockTransfers its least value.
+const DefaultBlockTransfers, MinBlockTransfers = 4096, 1024
+
 // Parameters are the protocol settings that the genesis fixes. docs/consensus.md derives them.
 type Parameters struct {
 	Consensus Rule `json:"consensus"`
@@ -48,6 +52,8 @@ type Parameters struct {
 	// takeover's ballot of votes. It is off because every change of term moves the transfers' routes, which costs
 	// latency while all is well. Turn it on in the simulator to compare the two. See journal/sick-proposers.md.
 	ShortTerms bool `json:"short_terms,omitempty"`
+	// BlockTransfers caps the transfers of one block. It is absent from the genesis files of releases 1 to 3. See Upgrade.
+	BlockTransfers int `json:"max_block_transfers,omitempty"`
 	// Depth is D: the longest undecided chain, and the delay of a roster change and of a digest.
 	Depth uint64 `json:"depth"`
 	// SnapshotInterval is the number of blocks between snapshots.
@@ -60,7 +66,7 @@ type Parameters struct {
 func DefaultParameters() Parameters {
 	return Parameters{
 		Consensus: Locking, Evidence: SampledEvidence, SampleSize: 10, Theta: 0.55, Epsilon: 1e-22, QueryRate: 130,
-		Proposers: 1, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
+		Proposers: 1, BlockTransfers: DefaultBlockTransfers, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
 	}
 }
 
@@ -73,6 +79,7 @@ func (p Parameters) Upgrade() Parameters {
 	if p.Consensus == "classic" {
 		p.Consensus = Locking
 	}
+	p.BlockTransfers = cmp.Or(p.BlockTransfers, DefaultBlockTransfers)
 	return p
 }
 
@@ -114,6 +121,8 @@ func (p Parameters) Validate() error {
 	require(p.QueryRate >= 2*p.SampleSize && p.QueryRate <= 10_000,
 		"query rate %d must satisfy 2*k = %d <= rate <= 10000", p.QueryRate, 2*p.SampleSize)
 	require(p.Proposers >= 1 && p.Proposers <= 8, "proposers %d must satisfy 1 <= proposers <= 8", p.Proposers)
+	require(p.BlockTransfers >= MinBlockTransfers && p.BlockTransfers <= MaxBlockTransfers,
+		"block transfers %d must satisfy %d <= transfers <= %d", p.BlockTransfers, MinBlockTransfers, MaxBlockTransfers)
 	require(p.Depth >= 4 && p.Depth <= 64, "depth %d must satisfy 4 <= depth <= 64", p.Depth)
 	require(p.SnapshotInterval > p.SnapshotDelay(), "snapshot interval %d must exceed 2*depth = %d", p.SnapshotInterval, p.SnapshotDelay())
 	require(p.EvictionTimeoutMs >= 3000, "eviction timeout %d ms must be at least 3000 ms", p.EvictionTimeoutMs)

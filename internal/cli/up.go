@@ -66,13 +66,14 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.Float64Var(&parameters.Theta, "theta", 0, describeFlag("share of the roster that a quorum must exceed", defaults.Theta))
 	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describeFlag("error probability of one evidence test", defaults.Epsilon))
 	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describeFlag("queries a second for each validator", defaults.QueryRate))
+	flags.IntVar(&parameters.BlockTransfers, "max-block-transfers", 0, describeFlag("most transfers in one block", defaults.BlockTransfers))
 	flags.Uint64Var(&parameters.Depth, "depth", 0, describeFlag("longest undecided chain, and delay of a roster change", defaults.Depth))
 	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, describeFlag("blocks between snapshots", defaults.SnapshotInterval))
 	evictionTimeout := flags.Duration("eviction-timeout", 0, describeFlag("silence after which a validator is evicted", defaults.EvictionTimeout()))
 
 	return func() (cluster.UpOptions, error) {
 		err := refuseZeroFlags(command, "accounts", "balances", "consensus", "evidence",
-			"proposers", "sample-size", "theta", "epsilon", "query-rate", "depth", "snapshot-interval", "eviction-timeout")
+			"proposers", "sample-size", "theta", "epsilon", "query-rate", "max-block-transfers", "depth", "snapshot-interval", "eviction-timeout")
 		if err != nil {
 			return options, err
 		}

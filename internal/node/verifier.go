@@ -14,7 +14,7 @@ import (
 )
 
 // transferCacheSize transfers, about 1 MB, are as many as the undecided chain may hold.
-const transferCacheSize = 3 * chain.MaxBlockTransfers
+const transferCacheSize = 3 * chain.DefaultBlockTransfers
 
 // verification is a block to check, or else a batch of forwarded transfers.
 type verification struct {

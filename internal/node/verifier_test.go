@@ -51,7 +51,7 @@ func TestForwardedTransfersTakeTurnsWithBlocks(t *testing.T) {
 func TestCacheIsBounded(t *testing.T) {
 	transfers, verifier := newSignedTransfers(2*transferCacheSize + 1)
 	checker := blockChecker{verifier: verifier, cachesTransfers: true}
-	for block := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+	for block := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
 		if !checker.checkSignatures(block) {
 			t.Fatal("a valid block failed")
 		}

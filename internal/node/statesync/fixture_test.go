@@ -27,7 +27,7 @@ import (
 const testSnapshotChunks = 3
 
 // testParameters put snapshots at heights 20, 40, ... and their hashes 8 blocks later.
-var testParameters = chain.Parameters{Depth: 4, SnapshotInterval: 20}
+var testParameters = chain.Parameters{BlockTransfers: chain.DefaultBlockTransfers, Depth: 4, SnapshotInterval: 20}
 
 var errPeerDown = errors.New("connection refused")
 

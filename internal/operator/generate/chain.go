@@ -61,6 +61,9 @@ func WriteChain(ctx context.Context, target *store.Store, genesis *chain.Genesis
 	if err := options.Validate(); err != nil {
 		return err
 	}
+	if limit := genesis.Parameters.BlockTransfers; options.BlockTransfers > limit {
+		return fmt.Errorf("%d transfers a block exceed the network's limit of %d", options.BlockTransfers, limit)
+	}
 	builder := preload.NewBuilder(genesis, execution.NewState(genesis, accounts))
 	for transferCount := int64(0); transferCount < options.TransferCount; {
 		transfers, err := readBatch(input)

@@ -12,7 +12,7 @@ import (
 // committed parent stands for s itself.
 //
 // It sets the header's Format, Rules, Height, Parent, Digest and OutcomesHash, and raises Epoch to the
-// parent's. The block holds the changes that take effect, and the first chain.MaxBlockTransfers
+// parent's. The block holds the changes that take effect, and the first Parameters.BlockTransfers
 // candidates that can use their nonces. Each account's candidates are tried in nonce order. One that is
 // outside its nonce window is tried again once the nonce after its own is used.
 //
@@ -33,7 +33,7 @@ func (s *State) Build(parent *Result, header chain.Header, changes []chain.Roste
 	if err != nil {
 		return nil, nil
 	}
-	capacity := min(len(candidates), chain.MaxBlockTransfers)
+	capacity := min(len(candidates), s.genesis.Parameters.BlockTransfers)
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
 	transfers := make([]chain.Transfer, 0, capacity)
 	result.Outcomes = make([]chain.Outcome, 0, capacity)

@@ -106,6 +106,9 @@ func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if limit := s.genesis.Parameters.BlockTransfers; len(block.Transfers) > limit {
+		return nil, fmt.Errorf("block %d has %d transfers, over the limit of %d", block.Height, len(block.Transfers), limit)
+	}
 	if err := s.CheckAccounts(block.Transfers); err != nil {
 		return nil, err
 	}

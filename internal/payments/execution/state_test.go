@@ -90,7 +90,7 @@ func TestReleasedVersionsKeepTheirHashes(t *testing.T) {
 	accounts := make(chain.Accounts, 4*chain.AccountSize)
 	accounts.SetAccount(0, [32]byte{}, 100)
 	validator := chain.Validator{ID: 1, Name: "n0", Site: "site0"}
-	state := NewState(&chain.Genesis{Hash: chain.Hash{1}, Parameters: chain.Parameters{Depth: 4, SnapshotInterval: 16}, AccountCount: 4, Validators: []chain.Validator{validator}}, accounts)
+	state := NewState(&chain.Genesis{Hash: chain.Hash{1}, Parameters: chain.Parameters{BlockTransfers: chain.DefaultBlockTransfers, Depth: 4, SnapshotInterval: 16}, AccountCount: 4, Validators: []chain.Validator{validator}}, accounts)
 	state.SetBuildFormat(chain.Format0)
 	transfers := []chain.Transfer{buildTransfer(0, 7, 3), buildTransfer(0, 94, 0), buildTransfer(0, 1, 9)}
 	_, err := state.Apply(chain.NewBlock(buildHeader(state), nil, transfers[:2]))

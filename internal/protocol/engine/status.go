@@ -202,7 +202,7 @@ func (e *Engine) findBottleneck(now time.Duration) string {
 	case flags.Has(chain.FlagFull|chain.FlagBacklog) && e.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(e.step.Parameters):
 		return "consensus: validators decide blocks slowly, for lack of CPU, disk or network"
 	case flags.Has(chain.FlagFull):
-		return fmt.Sprintf("block size: blocks are full, at %d transfers", chain.MaxBlockTransfers)
+		return fmt.Sprintf("block size: blocks are full, at %d transfers", e.step.Parameters.BlockTransfers)
 	case flags.Has(chain.FlagBacklog):
 		return "backlog: overdue transfers wait for spare capacity"
 	case refusedAt != 0 && now-refusedAt < time.Second:

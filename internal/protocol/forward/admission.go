@@ -11,7 +11,7 @@ import (
 // time, so the excess waits at the clients. Within that share the accounts are treated alike.
 const (
 	// The validators share networkWindow. Each gets at least minNodeWindow, since clients send in bursts.
-	networkWindow, minNodeWindow = 3 * chain.MaxBlockTransfers, 192
+	networkWindow, minNodeWindow = 3 * chain.DefaultBlockTransfers, 192
 	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
 	minCongestingCount = 1024
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The

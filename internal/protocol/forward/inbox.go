@@ -16,9 +16,9 @@ const (
 	// A proposer verifies minBatchSize to maxBatchSize transfers at a time, and the rest just before its block.
 	minBatchSize, maxBatchSize = 192, 2048
 	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
-	maxInboxSize = chain.MaxBlockTransfers
+	maxInboxSize = chain.DefaultBlockTransfers
 	// A proposer leaves a backlog beyond its next few blocks with the collectors.
-	maxProposerBacklog = 4 * chain.MaxBlockTransfers
+	maxProposerBacklog = 4 * chain.DefaultBlockTransfers
 )
 
 // arrival is an unverified transfer, and how it came.

@@ -33,7 +33,7 @@ func (h *holder) receiveTransfer(transfer *chain.Transfer, age time.Duration) {
 // buildNextBlock returns the block that the holder would propose on its tip.
 func (h *holder) buildNextBlock() *chain.Block {
 	for {
-		if selection, isReady := h.SelectTransfers(h.Chain.GetTip(), chain.MaxBlockTransfers); isReady {
+		if selection, isReady := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers); isReady {
 			return h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...)
 		}
 		h.ConfirmTransfers(nil)
@@ -174,7 +174,7 @@ func TestOtherAccountsCannotShrinkANonceWindow(t *testing.T) {
 	for index := range uint64(ledger.MaxBorrowedGaps + ledger.MaxAccountGaps) {
 		transfers = append(transfers, *newTransfer(uint32(1+index/ledger.MaxAccountGaps), 2*(index%ledger.MaxAccountGaps)+1))
 	}
-	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+	for part := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
 		require.NoError(t, h.Chain.ImportAccepted([]*chain.Block{h.BuildBlock(h.Chain.GetRoot(), chain.Header{}, part...)}))
 		h.SyncLog()
 	}
@@ -211,7 +211,7 @@ func TestOneBlockHoldsConsecutiveNoncesBelowAUsedOne(t *testing.T) {
 				h.receiveTransfer(newTransfer(1, nonce), overdueAge)
 			}
 			runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
-			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.MaxBlockTransfers)
+			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers)
 			require.Len(t, selection.Transfers, int(usedNonce-firstNonce))
 			require.Len(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...).Transfers, len(selection.Transfers))
 		})
@@ -270,7 +270,7 @@ func TestRefusedRunOfNoncesIsNotOfferedAgainAtOnce(t *testing.T) {
 func TestStepEndsWhenTheOwnPoolRefusesARunOfNonces(t *testing.T) {
 	const runLength = 100
 	h := newHolderAtGapLimit(t, 1)
-	for nonce := range uint64(chain.MaxBlockTransfers) { // They fill the inbox.
+	for nonce := range uint64(chain.DefaultBlockTransfers) { // They fill the inbox.
 		h.receiveTransfer(newTransfer(2, nonce), 0)
 	}
 	for offset := range uint64(runLength) {

@@ -227,7 +227,7 @@ func TestBacklogFillsABlockUpToItsTargetSize(t *testing.T) {
 		takenCount += h.receive(2000, overdueAge)
 		h.run(100*time.Millisecond, nil)
 	}
-	require.Equal(t, 4*chain.MaxBlockTransfers-800, takenCount, "the rest stays with the collectors")
+	require.Equal(t, 4*chain.DefaultBlockTransfers-800, takenCount, "the rest stays with the collectors")
 	h.run(100*time.Millisecond, nil)
 	for targetSize, expectedSize := range map[int]int{0: 800 + 128 + 800/8, 3000: 3000} {
 		selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), targetSize)

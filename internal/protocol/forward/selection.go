@@ -59,8 +59,8 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 		}
 		return isSelected
 	}
-	entries := f.pool.Take(f.step.Now, chain.MaxBlockTransfers, minOverdueCount, math.MaxInt, isUsable)
-	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), chain.MaxBlockTransfers-len(entries))
+	entries := f.pool.Take(f.step.Now, f.step.Parameters.BlockTransfers, minOverdueCount, math.MaxInt, isUsable)
+	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), f.step.Parameters.BlockTransfers-len(entries))
 	entries = append(entries, f.pool.Take(f.step.Now, spareCount, spareCount, math.MaxInt, isUsable)...)
 	selection.Transfers = make([]chain.Transfer, len(entries))
 	for i, entry := range entries {

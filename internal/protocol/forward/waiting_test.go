@@ -22,7 +22,7 @@ func fillAccountNonceWindow(t *testing.T, v *parttest.Validator, account uint32)
 	for index := range uint64(ledger.MaxAccountGaps + 1) {
 		transfers = append(transfers, *newTransfer(account, 2*index))
 	}
-	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+	for part := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, part...)}))
 		v.SyncLog()
 	}
@@ -105,7 +105,7 @@ func (h *holder) useGaps(t *testing.T, account uint32, gapCount uint64) {
 	for index := range gapCount {
 		transfers = append(transfers, *newTransfer(account, 2*index+1))
 	}
-	for part := range slices.Chunk(transfers, chain.MaxBlockTransfers) {
+	for part := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
 		require.NoError(t, h.Chain.ImportAccepted([]*chain.Block{h.BuildBlock(h.Chain.GetRoot(), chain.Header{}, part...)}))
 		h.SyncLog()
 	}

@@ -16,7 +16,7 @@ const (
 	// overloaded network pushes back on clients instead of queueing blocks.
 	// The cap on transfers is twice the estimated window, within these bounds.
 	maxUndecidedBlocks                           = 16
-	minUndecidedTransfers, maxUndecidedTransfers = 3 * chain.MaxBlockTransfers / 2, 3 * chain.MaxBlockTransfers
+	minUndecidedTransfers, maxUndecidedTransfers = 3 * chain.DefaultBlockTransfers / 2, 3 * chain.DefaultBlockTransfers
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
 	intervalShare = 0.75
 	maxInterval   = 400 * time.Millisecond
@@ -72,7 +72,7 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
 	excess := max(decisionTime-proposer.GetTargetDecisionTime(p.step.Parameters)/2, 0)
 	target := min(minInterval+time.Duration(intervalShare*float64(excess)), maxInterval)
-	if parent.Block != nil && len(parent.Block.Transfers) > chain.MaxBlockTransfers*15/16 {
+	if parent.Block != nil && len(parent.Block.Transfers) > p.step.Parameters.BlockTransfers*15/16 {
 		target = minInterval // A longer interval would not make the blocks any larger.
 	}
 	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
@@ -98,7 +98,7 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 // getTargetSize returns the size up to which a backlog may fill the next block.
 func (p *Proposer) getTargetSize() int {
 	window, _ := p.estimateWindow()
-	maxSize := chain.MaxBlockTransfers
+	maxSize := p.step.Parameters.BlockTransfers
 	if p.peers.GetQuorumTime() < catchUpTime {
 		maxSize /= 3
 	}

@@ -30,9 +30,9 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		transferCount                      int
 		expectedIntervalMs, expectedTarget int
 	}{
-		{150 * time.Millisecond, 1000, 100, chain.MaxBlockTransfers},
+		{150 * time.Millisecond, 1000, 100, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 137, 2000},
-		{400 * time.Millisecond, chain.MaxBlockTransfers, 100, 5000 - chain.MaxBlockTransfers},
+		{400 * time.Millisecond, chain.DefaultBlockTransfers, 100, 5000 - chain.DefaultBlockTransfers},
 		{1600 * time.Millisecond, 1000, 175, 5000/8 - 1000},
 	} {
 		v, p := newPacedProposer(t)
@@ -46,7 +46,7 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 
 func TestSlowDecisionsHalveTheCapOnUndecidedTransfers(t *testing.T) {
 	v, p := newPacedProposer(t)
-	transfers := buildTransfers(2 * chain.MaxBlockTransfers)
+	transfers := buildTransfers(2 * chain.DefaultBlockTransfers)
 	v.AttachBlock(v.BuildBlock(v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, transfers...)), chain.Header{}, transfers...))
 	require.False(t, p.isChainFull(0))
 	require.True(t, p.isChainFull(1))
@@ -71,7 +71,7 @@ func TestBacklogStartsSlowlyAfterAStall(t *testing.T) {
 	v, p := newPacedProposer(t)
 	v.PassTime(10*time.Second, 3)
 	v.PassTime(time.Second, 9)
-	require.Equal(t, chain.MaxBlockTransfers/3, p.getTargetSize())
+	require.Equal(t, chain.DefaultBlockTransfers/3, p.getTargetSize())
 	v.PassTime(time.Second, 9)
-	require.Equal(t, chain.MaxBlockTransfers, p.getTargetSize())
+	require.Equal(t, chain.DefaultBlockTransfers, p.getTargetSize())
 }

@@ -25,7 +25,7 @@ func (h *History) extendWritable(blocks []chain.ExecutedBlock) (count int) {
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	target := h.writable[ascending]
-	if target == nil || !target.canAppend(blocks[0].Height) {
+	if target == nil || !target.canAppend(blocks[0].Block) {
 		return 0
 	}
 	parentID := h.lastID
@@ -38,7 +38,7 @@ func (h *History) extendWritable(blocks []chain.ExecutedBlock) (count int) {
 	var frameSizes []int
 	for index, block := range blocks {
 		offset := length + int64(len(batch))
-		if len(batch) >= maxBatchBytes || !target.hasRoom(blockCount+index, offset) || block.Height != target.getHeight(blockCount+index) ||
+		if len(batch) >= maxBatchBytes || !target.hasRoom(block.Block, blockCount+index, offset) || block.Height != target.getHeight(blockCount+index) ||
 			block.Parent != parentID || !block.HasResult() || validateOutcomes(block) != nil || interval.Contains(storedRanges, block.Height) {
 			break
 		}

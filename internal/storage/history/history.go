@@ -377,7 +377,7 @@ func (h *History) writeBlock(block chain.ExecutedBlock, order direction) (err er
 	if order == descending {
 		h.unsynced.Store(new(interval.Merge(*unsynced, []interval.Range{{First: block.Height, Last: block.Height}})))
 	}
-	if current := h.writable[order]; current != nil && current.canAppend(block.Height) {
+	if current := h.writable[order]; current != nil && current.canAppend(block.Block) {
 		err = current.appendBlock(block, h.buffer)
 	} else {
 		err = h.startSegment(block, order)
@@ -417,7 +417,7 @@ func (h *History) startSegment(block chain.ExecutedBlock, order direction) error
 		refuted.damage.Store(&storage.DamageError{Path: refuted.getPath(), Reason: fmt.Sprintf("block %d belongs to another chain than the node's head", block.Height)})
 		return errNameTaken
 	}
-	created, err := h.createSegment(block.Height, order, h.segmentBytes)
+	created, err := h.createSegment(block.Height, order, max(h.segmentBytes, int64(len(h.buffer))))
 	if err != nil {
 		return err
 	}

@@ -96,10 +96,13 @@ func (s *segment) renameFile(files vfs.FileSystem, suffix string) error {
 	return nil
 }
 
-// initializeIndex prepares an empty segment for capacityBytes, plus the block that passes them.
+// spareIndexEntries is the room in an index for the block that passes its segment's capacity. A larger one begins the next segment.
+const spareIndexEntries = 4096
+
+// initializeIndex prepares an empty segment for capacityBytes.
 func (s *segment) initializeIndex(capacityBytes int64) {
 	s.capacityBytes, s.offsets = capacityBytes, []uint32{0}
-	s.index = newNonceIndex(capacityBytes/chain.TransferSize + chain.MaxBlockTransfers)
+	s.index = newNonceIndex(capacityBytes/chain.TransferSize + spareIndexEntries)
 }
 
 // getExtent returns the number of blocks and the length of their frames.
@@ -133,15 +136,15 @@ func (s *segment) getRange() interval.Range {
 	return interval.Range{First: min(s.startHeight, endHeight), Last: max(s.startHeight, endHeight)}
 }
 
-// canAppend reports whether the block at height is next, and there is room for it.
-func (s *segment) canAppend(height uint64) bool {
+// canAppend reports whether block is next, and there is room for it.
+func (s *segment) canAppend(block *chain.Block) bool {
 	blockCount, length := s.getExtent()
-	return !s.isFinished.Load() && !s.hasWithheld() && height == s.getHeight(blockCount) && s.hasRoom(blockCount, length)
+	return !s.isFinished.Load() && !s.hasWithheld() && block.Height == s.getHeight(blockCount) && s.hasRoom(block, blockCount, length)
 }
 
-// hasRoom reports whether another block may follow blockCount blocks of length bytes.
-func (s *segment) hasRoom(blockCount int, length int64) bool {
-	return length < s.capacityBytes && blockCount < maxSegmentBlocks
+// hasRoom reports whether block may follow blockCount blocks of length bytes.
+func (s *segment) hasRoom(block *chain.Block, blockCount int, length int64) bool {
+	return length < s.capacityBytes && blockCount < maxSegmentBlocks && length+int64(len(block.Transfers)-spareIndexEntries)*chain.TransferSize <= s.capacityBytes
 }
 
 func (s *segment) finishBlockFrame(unfinishedFrame []byte, offset int64) []byte {

@@ -193,8 +193,8 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 		"proposers": decodeInteger(&parameters.Proposers, 1), "sample_size": decodeInteger(&parameters.SampleSize, 1),
 		"theta": decodePositiveNumber(&parameters.Theta), "epsilon": decodePositiveNumber(&parameters.Epsilon),
 		"query_rate": decodeInteger(&parameters.QueryRate, 1), "depth": decodeInteger(&parameters.Depth, 1),
-		"snapshot_interval": decodeInteger(&parameters.SnapshotInterval, 1),
-		"eviction_timeout":  decodeAndStore(decodeDuration, func(timeout time.Duration) { parameters.EvictionTimeoutMs = int(timeout.Milliseconds()) }),
+		"snapshot_interval": decodeInteger(&parameters.SnapshotInterval, 1), "max_block_transfers": decodeInteger(&parameters.BlockTransfers, 1),
+		"eviction_timeout": decodeAndStore(decodeDuration, func(timeout time.Duration) { parameters.EvictionTimeoutMs = int(timeout.Milliseconds()) }),
 	}, func() error { return network.Validate() })(node)
 }
 
