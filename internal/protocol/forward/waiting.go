@@ -18,7 +18,8 @@ const (
 	// stay cannot keep out those that would not. The rest of the queue's twofold capacity is for those that open no gap.
 	maxPendingNearGapLimit = 12 * mempool.MaxPending / 8
 	maxPendingWithGaps     = 14 * mempool.MaxPending / 8
-	maxPendingInOrder      = 15 * mempool.MaxPending / 8
+	maxPendingGuaranteed   = 15 * mempool.MaxPending / 8
+	maxPendingInOrder      = 31 * mempool.MaxPending / 16
 	// An account with fewer than minSpareGaps left may use them up through other nodes before its transfers here are in a block.
 	minSpareGaps = ledger.MaxAccountGaps / 2
 	// waitingCountInterval is the least time between two counts, each of which visits every entry of a queue.
@@ -92,6 +93,8 @@ func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
 	switch {
 	case f.isInOrder(key):
 		return count < 2*(maxPendingInOrder-length)
+	case f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, key.Account, count, ledger.MaxBorrowedGaps):
+		return length < maxPendingGuaranteed
 	case count >= 2*(maxPendingWithGaps-length):
 		return false
 	case f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, key.Account, count+minSpareGaps, count+minSpareGaps):

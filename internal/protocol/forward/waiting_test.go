@@ -9,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
@@ -153,5 +152,5 @@ func TestAccountsThatUseUpTheirGapsElsewhereLeaveRoomForConsecutiveNonces(t *tes
 	for index := range uint64(600) {
 		require.NoError(t, h.Submit(newTransfer(accountCount, index), overdueAge))
 	}
-	knownissue.ExpectFailure(t, "waiting-transfers-fill-a-node", h.Submit(newTransfer(accountCount+1, 1), overdueAge))
+	require.NoError(t, h.Submit(newTransfer(accountCount+1, 1), overdueAge), "a guaranteed gap")
 }
