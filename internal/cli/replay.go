@@ -23,6 +23,7 @@ func newReplayCommand(app *application) *cobra.Command {
 time. A trace is CSV with the header time_ms,from,to,amount,nonce; time_ms and nonce are optional.
 The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p99 is exceeded.`,
 		Example: `  snownet replay --rate 5000 --duration 60s --max-p99 1s --results results.csv
+  snownet replay --senders uniform --schedule 0:5s,50000:30s,50000-1000:10s
   snownet replay trace.csv --rate 2000 --manifest trace.manifest
   snownet replay --resume trace.manifest
   snownet replay --from-sites --rate 5000 --duration 3m`,
@@ -31,6 +32,8 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags := command.Flags()
 	flags.Float64Var(&options.Rate, "rate", 0, "transfers a second; rescales a trace's times (default 1000, or the trace's times)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the schedule (default 10s, or the whole trace)")
+	flags.TextVar(&options.Schedule, "schedule", options.Schedule, "steps and ramps of the rate, as `RATE:DURATION` and FIRST-LAST:DURATION with commas")
+	addSendersFlag(command, &options.Senders)
 	flags.Float64Var(&options.DoubleSpend, "double-spend", replay.DefaultDoubleSpend, "conflict groups per transfer; a trace gets none unless this is given")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the generated load (default: a new one)")
 	flags.StringVar(&options.ResultsPath, "results", "", "write every transfer's answer to this CSV `file`")
@@ -45,7 +48,7 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags.Int64Var(&startUnixMs, "start-at", 0, "time zero, in Unix milliseconds")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := refuseZeroFlags(command, "rate", "duration", "max-p99", "max-unanswered", "seed", "manifest", "resume"); err != nil {
+		if err := refuseZeroFlags(command, "rate", "duration", "max-p99", "max-unanswered", "seed", "manifest", "resume", "senders"); err != nil {
 			return err
 		}
 		// Options reads 0 as "the default", which an explicit 0 on the command line is not.
@@ -66,6 +69,10 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 		return runReplay(app, command, options)
 	}
 	return command
+}
+
+func addSendersFlag(command *cobra.Command, senders *replay.Senders) {
+	command.Flags().StringVar((*string)(senders), "senders", "", "`distribution` of a generated load's accounts: zipf, uniform or moving (default zipf)")
 }
 
 func runReplay(app *application, command *cobra.Command, options replay.Options) error {

@@ -30,6 +30,7 @@ var commandGroups = []struct {
 	}},
 	{"Send and check transfers:", []func(*application) *cobra.Command{
 		newReplayCommand,
+		newBenchmarkCommand,
 		newAuditCommand,
 		newReconcileCommand,
 		newExplainCommand,

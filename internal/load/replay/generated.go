@@ -1,10 +1,8 @@
 package replay
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +14,6 @@ import (
 )
 
 const (
-	zipfExponent = 1.1
 	// An ordinary amount is 1 to maxAmount, and at most 1/balanceDivisor of the sender's funds.
 	maxAmount      = 100
 	balanceDivisor = 8
@@ -30,7 +27,7 @@ const (
 // overdraftSlot is two accounts that pay only each other, in ascending order.
 type overdraftSlot [2]uint32
 
-// generatedLoad draws Zipf-distributed transfers, with double-spends among them.
+// generatedLoad draws transfers, with double-spends among them.
 //
 // Its highest accounts, at most half of all, form overdraft slots, which ordinary transfers never
 // touch. An overdraft makes a slot's richer account pay three quarters of its balance to the other,
@@ -40,13 +37,11 @@ type generatedLoad struct {
 	// The slices are indexed by account. balances are lower bounds: debited when a transfer is
 	// planned, and credited when it is accepted. They are exact for an idle slot.
 	balances, firstNonces, nextNonces []uint64
-	rate, doubleSpend                 float64
-	duration                          time.Duration
+	schedule                          Schedule
+	doubleSpend                       float64
 	random                            *rand.Rand
-	zipf                              *rand.Zipf
+	ordinaryAccounts                  *accountSampler
 
-	// ordinaryAccounts is indexed by Zipf rank.
-	ordinaryAccounts []uint32
 	// idleSlots is a queue, and unansweredCounts has the other usable slots.
 	idleSlots        []overdraftSlot
 	unansweredCounts map[overdraftSlot]int
@@ -80,11 +75,11 @@ func newGeneratedLoad(options Options, table ledgerclient.AccountTable, accounts
 	ordinaryCount := len(accounts) - 2*min(len(accounts)/4, maxOverdraftSlots)
 	l := &generatedLoad{
 		balances: table.Balances, firstNonces: slices.Clone(table.NextNonces), nextNonces: table.NextNonces,
-		rate: cmp.Or(options.Rate, DefaultRate), doubleSpend: options.DoubleSpend, duration: cmp.Or(options.Duration, DefaultDuration),
+		schedule: options.getSchedule(), doubleSpend: options.DoubleSpend,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
-		ordinaryAccounts: accounts[:ordinaryCount], unansweredCounts: map[overdraftSlot]int{},
+		unansweredCounts: map[overdraftSlot]int{},
 	}
-	l.zipf = rand.NewZipf(l.random, zipfExponent, 1, uint64(ordinaryCount-1))
+	l.ordinaryAccounts = newAccountSampler(options.Senders, accounts[:ordinaryCount], l.random)
 	for slot := range slices.Chunk(accounts[ordinaryCount:], 2) {
 		if max(l.balances[slot[0]], l.balances[slot[1]]) > 0 {
 			l.idleSlots = append(l.idleSlots, overdraftSlot(slot))
@@ -99,13 +94,14 @@ func (l *generatedLoad) hasPlannedNonce(key chain.NonceKey) bool {
 	return int(key.Account) < len(l.nextNonces) && key.Nonce >= l.firstNonces[key.Account] && key.Nonce < l.nextNonces[key.Account]
 }
 
-func (l *generatedLoad) getDuration() time.Duration { return l.duration }
+func (l *generatedLoad) getDuration() time.Duration { return l.schedule.GetDuration() }
 
 func (l *generatedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
-		rowCount := max(1, uint64(math.Round(l.rate*l.duration.Seconds())))
+		rowCount, cursor := l.schedule.countRows(), scheduleCursor{remaining: l.schedule}
 		for index, groupCount := uint64(0), uint64(0); index < rowCount; {
-			next := step{dueAt: getDueTime(index, l.rate)}
+			next := step{dueAt: cursor.getDueTime(index)}
+			l.ordinaryAccounts.advanceTime(next.dueAt)
 			var payments []chain.Payment
 			if index+2 <= rowCount && isConflictDue(groupCount, index+2, l.doubleSpend) {
 				payments, next.isOverdraft = l.drawDoubleSpend(groupCount)
@@ -139,7 +135,7 @@ func (l *generatedLoad) drawDoubleSpend(groupIndex uint64) (payments []chain.Pay
 }
 
 func (l *generatedLoad) drawPayment() chain.Payment {
-	from := l.ordinaryAccounts[l.zipf.Uint64()]
+	from := l.ordinaryAccounts.drawAccount()
 	amount := min(1+l.random.Uint64N(maxAmount), l.balances[from]/balanceDivisor)
 	l.balances[from] -= amount
 	return chain.Payment{From: from, To: l.drawReceiver(from), Amount: amount, Nonce: l.takeNonce(from)}
@@ -147,7 +143,7 @@ func (l *generatedLoad) drawPayment() chain.Payment {
 
 func (l *generatedLoad) drawReceiver(excluded uint32) uint32 {
 	for {
-		if account := l.ordinaryAccounts[l.zipf.Uint64()]; account != excluded {
+		if account := l.ordinaryAccounts.drawAccount(); account != excluded {
 			return account
 		}
 	}

@@ -35,8 +35,10 @@ const (
 // MaxDuration is the longest schedule. A load that Options.Stop is to end uses it.
 const MaxDuration = 365 * 24 * time.Hour
 
+// MaxRate is the highest rate, in transfers a second.
+const MaxRate = 1_000_000
+
 const (
-	maxRate = 1_000_000
 	// unansweredLimit keeps Options.MaxUnanswered below the capacity of a client.Pool.
 	unansweredLimit = 3_000_000
 	// maxStartLateness is how far StartAt may lie in the past, for a command that started slowly.
@@ -53,8 +55,11 @@ type Options struct {
 	ResumePath string
 	// Rate is in transfers a second. 0 means the trace's own times, or else DefaultRate.
 	Rate float64
-	// Duration ends the schedule. 0 means the whole trace, or else DefaultDuration.
+	// Duration ends the schedule. 0 means the whole trace, or the whole Schedule, or else DefaultDuration.
 	Duration time.Duration
+	// Schedule, unless empty, replaces the Rate of a generated load.
+	Schedule Schedule
+	Senders  Senders
 	// DoubleSpend is the number of conflict groups per transfer: at most 0.5.
 	DoubleSpend float64
 	// Seed selects the generated load. 0 draws a new seed.
@@ -93,8 +98,8 @@ type Options struct {
 func (o Options) Validate() error {
 	hasTrace, manifestPath := o.TracePath != "" || o.ResumePath != "", cmp.Or(o.ResumePath, o.ManifestPath)
 	switch {
-	case math.IsNaN(o.Rate) || o.Rate < 0 || o.Rate > maxRate:
-		return fmt.Errorf("--rate %g must be above 0 and at most %d", o.Rate, maxRate)
+	case math.IsNaN(o.Rate) || o.Rate < 0 || o.Rate > MaxRate:
+		return fmt.Errorf("--rate %g must be above 0 and at most %d", o.Rate, MaxRate)
 	case o.Duration < 0 || o.Duration > MaxDuration:
 		return fmt.Errorf("--duration %s must be above 0 and at most %s", o.Duration, MaxDuration)
 	case math.IsNaN(o.DoubleSpend) || o.DoubleSpend < 0 || o.DoubleSpend > 0.5:
@@ -105,6 +110,12 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--max-unanswered %d must be above 0 and at most %d", o.MaxUnanswered, unansweredLimit)
 	case o.MaxP99 < 0:
 		return fmt.Errorf("--max-p99 %s must be above 0", o.MaxP99)
+	case hasTrace && (len(o.Schedule) > 0 || o.Senders != ""):
+		return errors.New("--schedule and --senders shape a generated load, and exclude a trace")
+	case len(o.Schedule) > 0 && o.Rate > 0:
+		return errors.New("--schedule excludes --rate")
+	case len(o.Schedule) > 0 && o.getSchedule().GetPeakRate() == 0:
+		return fmt.Errorf("--duration %s ends before the first transfer of --schedule", o.Duration)
 	case o.ManifestPath != "" && (o.TracePath == "" || o.ResumePath != ""):
 		return errors.New("--manifest needs a trace, and excludes --resume")
 	case manifestPath != "" && o.ResultsPath != "" && trace.IsSameFile(manifestPath, o.ResultsPath):
@@ -119,5 +130,14 @@ func (o Options) Validate() error {
 	case o.TracePath != "" && o.ResultsPath != "" && trace.IsSameFile(o.TracePath, o.ResultsPath):
 		return fmt.Errorf("--results %s would overwrite the trace", o.ResultsPath)
 	}
-	return nil
+	return cmp.Or(o.Schedule.validate(), o.Senders.validate())
+}
+
+// getSchedule returns the whole schedule of a generated load.
+func (o Options) getSchedule() Schedule {
+	if len(o.Schedule) == 0 {
+		rate := cmp.Or(o.Rate, DefaultRate)
+		return Schedule{{rate, rate, cmp.Or(o.Duration, DefaultDuration)}}
+	}
+	return o.Schedule.resize(cmp.Or(o.Duration, o.Schedule.GetDuration()))
 }

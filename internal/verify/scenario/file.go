@@ -255,7 +255,8 @@ func (d *fileDecoder) decodeLoad(node ast.Node) error {
 	err := decodeFields(fields{
 		"rate": decodePositiveNumber(&load.Rate), "duration": d.decodeScaledDuration(&load.Duration),
 		"trace": d.decodePath(&load.TracePath), "drain_timeout": decodeDuration(&load.DrainTimeout),
-		"ordered": decodeBool(&isOrdered),
+		"ordered": decodeBool(&isOrdered), "schedule": d.decodeSchedule(&load.Schedule),
+		"senders": decodeScalar(&load.Senders, "zipf, uniform or moving", func(text string) (replay.Senders, bool) { return replay.Senders(text), text != "" }),
 		"double_spend": decodeScalar(&load.DoubleSpend, "a number from 0 to 0.5", func(text string) (float64, bool) {
 			hasDoubleSpend = true
 			return parseFiniteNumber(text)
@@ -270,6 +271,7 @@ func (d *fileDecoder) decodeLoad(node ast.Node) error {
 	if load.TracePath != "" && !hasDoubleSpend {
 		load.DoubleSpend = 0
 	}
+	load.Duration = cmp.Or(load.Duration, load.Schedule.GetDuration())
 	load.Ordered = isOrdered // It is valid only together with the other keys.
 	return cmp.Or(err, load.Validate())
 }
@@ -282,8 +284,25 @@ func (d *fileDecoder) decodeScaledDuration(target *time.Duration) decoder {
 	return decodeAndStore(decodeDuration, func(duration time.Duration) { *target = max(d.scaleDuration(duration), time.Millisecond) })
 }
 
+// decodeSchedule applies the time scale, and makes an overriding rate the peak.
+func (d *fileDecoder) decodeSchedule(target *replay.Schedule) decoder {
+	return func(node ast.Node) error {
+		var text string
+		if err := decodeScalar(&text, "a schedule such as 100:5s,100-500:30s", func(text string) (string, bool) { return text, true })(node); err != nil {
+			return err
+		} else if err := target.UnmarshalText([]byte(text)); err != nil {
+			return err
+		}
+		rateFactor := cmp.Or(d.overrides.Rate/target.GetPeakRate(), 1)
+		*target = target.Scale(rateFactor, func(duration time.Duration) time.Duration { return max(d.scaleDuration(duration), time.Millisecond) })
+		return nil
+	}
+}
+
 func (d *fileDecoder) applyOverrides() error {
-	d.Seed, d.Load.Rate = cmp.Or(d.overrides.Seed, d.Seed), cmp.Or(d.overrides.Rate, d.Load.Rate)
+	if d.Seed = cmp.Or(d.overrides.Seed, d.Seed); len(d.Load.Schedule) == 0 {
+		d.Load.Rate = cmp.Or(d.overrides.Rate, d.Load.Rate)
+	}
 	d.Network.NodeCount = cmp.Or(d.overrides.NodeCount, d.Network.NodeCount, cluster.DefaultNodeCount)
 	d.Network.Release = cmp.Or(d.Network.Release, host.DefaultRelease)
 	if d.isOnHosts() {

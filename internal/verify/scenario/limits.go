@@ -98,7 +98,7 @@ func checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSt
 		case !isMeasured:
 			check.Detail, check.IsEvidenceMissing = "no measurement falls in this phase", true
 		case limit.isMetBy(value) && limitRules[limit.Key].isLatency && len(unloadedSteps) > 0:
-			check.Detail += fmt.Sprintf(", but the trace does not cover the step %q: use a trace with rows until that step ends", unloadedSteps[0])
+			check.Detail += fmt.Sprintf(", but the load does not cover the step %q: use a trace or a schedule with rows until that step ends", unloadedSteps[0])
 			check.IsEvidenceMissing = true
 		case limit.isMetBy(value):
 			check.Verdict = finding.Pass

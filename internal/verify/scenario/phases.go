@@ -131,10 +131,15 @@ func (r *rehearsal) listFaultWindows(end time.Duration) (windows []replay.Window
 	return windows
 }
 
+// mayLoadPause reports whether a step can lack load. Any other generated load covers every step.
+func (r *rehearsal) mayLoadPause() bool {
+	return r.Load.TracePath != "" || r.Load.Schedule.ReachesZero()
+}
+
 // markUnloadedFaults marks the phases that overlap a sequence of adjacent faults which lasts for
 // minGapDuration and gets no row of a trace. It considers the faults until end.
 func (r *rehearsal) markUnloadedFaults(phases []phaseWindow, end time.Duration) error {
-	if r.Load.TracePath == "" {
+	if !r.mayLoadPause() {
 		return nil
 	}
 	faults := r.listFaultWindows(end)
@@ -163,11 +168,11 @@ func (r *rehearsal) markUnloadedFaults(phases []phaseWindow, end time.Duration) 
 }
 
 // listUnloadedSteps returns the names of the phases that change the network, and that outlast the trace or fall between two
-// of its rows, and of those in an unloaded fault. summaries has one element for each phase. A generated load covers every step.
+// of its rows, and of those in an unloaded fault. summaries has one element for each phase.
 func (r *rehearsal) listUnloadedSteps(phases []phaseWindow, summaries []replay.WindowSummary) (names []string) {
 	for index, phase := range phases {
 		isBetweenRows := summaries[index].LatencyMs.Count == 0 && phase.End-phase.Begin >= minGapDuration
-		if r.Load.TracePath != "" && (phase.isInUnloadedFault || phase.actionKey != "" && (isBetweenRows || phase.End.Milliseconds() > r.summary.DurationMs)) {
+		if r.mayLoadPause() && (phase.isInUnloadedFault || phase.actionKey != "" && (isBetweenRows || phase.End.Milliseconds() > r.summary.DurationMs)) {
 			names = append(names, phase.name)
 		}
 	}

@@ -21,7 +21,7 @@ func (r *rehearsal) describeSetup() report.Setup {
 		BinaryHashes: r.binaryHashes, Settings: r.listSettings(),
 	}
 	if setup.Trace == "" {
-		setup.Rate = cmp.Or(setup.Rate, replay.DefaultRate)
+		setup.Rate = cmp.Or(setup.Rate, r.Load.Schedule.GetPeakRate(), replay.DefaultRate)
 	}
 	for _, roundTrip := range r.Network.SiteRoundTrips {
 		setup.SiteRoundTrips = append(setup.SiteRoundTrips, roundTrip.String())
@@ -42,6 +42,12 @@ func (r *rehearsal) listSettings() map[string]string {
 		"conformance":        fmt.Sprint(!r.SkipsConformance), "require": encodeSetting(r.Requirements),
 	}
 	maps.Copy(settings, r.inputHashes)
+	if len(r.Load.Schedule) > 0 {
+		settings["load.schedule"] = r.Load.Schedule.String()
+	}
+	if senders := r.Load.Senders; senders != "" && senders != replay.SendersZipf {
+		settings["load.senders"] = string(senders)
+	}
 	if len(network.Balances) > 0 {
 		settings["network.balances"] = chain.ComputeHash([]byte(encodeSetting(network.Balances))).String()
 	}
