@@ -134,6 +134,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.configFile, "config", "", "JSON `file` with the fields below")
 	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the network")
 	flags.StringVar(&config.Site, "site", "", "the node's site")
+	flags.StringVar(&config.Machine, "machine", "", "any `text` that is equal for the validators of one machine (default: the node is alone on its machine)")
 	flags.StringVar(&config.Release, "release", "", "label of this binary in status reports")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the key, log, snapshots and history")
 	flags.StringVar(&config.GenesisDirectory, "genesis-directory", "", "`directory` of the genesis files, which are downloaded if missing")

@@ -48,6 +48,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	}
 	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: time.Now(), bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
 	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
+	runner.updateProfiles(0)
 	runner.engine.SetRosterUnverified(discoveryReason)
 	if n.genesis.Parameters.IsSnapshotHeight(state.Height) {
 		commitments := state.ComputeCommitments()
@@ -132,7 +133,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		parameters: parameters, isAutomaticStart: n.isAutomaticStart,
 	}
 	return []func(context.Context) error{
-		rosterChecker.run, logWriter.storeUnverifiedFlag,
+		rosterChecker.run, logWriter.storeUnverifiedFlag, runner.followProfiles,
 		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}

@@ -143,7 +143,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 	r.metrics.observeStages(output.Stages)
 }
 
-// inspect calls read, which only reads the engine, under the mutex.
+// inspect calls read, which causes no output of the engine, under the mutex.
 func (r *engineRunner) inspect(read func(e *engine.Engine, now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

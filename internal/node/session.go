@@ -50,7 +50,7 @@ func (n *Node) runSession(ctx context.Context) error {
 		Credential: n.credential, GenesisHash: n.config.GenesisHash,
 		Self: p2p.Peer{
 			Validator: self, Address: n.config.FormatAdvertisedAddress(n.config.PeerAddress),
-			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release,
+			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release, Profile: n.getProfile(),
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
 		PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),

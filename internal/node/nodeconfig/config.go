@@ -33,6 +33,9 @@ const AutomaticStartVariable = "SNOWNET_AUTOMATIC_START"
 type Config struct {
 	Name string `json:"name"`
 	Site string `json:"site"`
+	// Machine is any text that is equal for the validators of one machine. An agent sets its host ID. Without
+	// it, the validator counts as alone on its machine.
+	Machine string `json:"machine,omitempty"`
 	// Release labels the running binary in status reports.
 	Release string `json:"release,omitempty"`
 

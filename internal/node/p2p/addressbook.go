@@ -64,6 +64,8 @@ type addressBook struct {
 	random  *rand.Rand
 	// revision increases whenever the set of records or of absences changes.
 	revision uint64
+	// profileRevision increases whenever a record is added, or its Profile changes.
+	profileRevision uint64
 	// namesake is the last received Peer with the node's own name and another address.
 	namesake Peer
 	// members is the current roster, or nil if the node does not know it.
@@ -196,6 +198,9 @@ func (b *addressBook) sampleEntry(sampleSize int, getScore func(*entry) time.Dur
 }
 
 func (b *addressBook) setRecord(target *entry, replacement record) {
+	if target.record == nil || target.record.Profile != replacement.Profile {
+		b.profileRevision++
+	}
 	b.clearRecord(target)
 	target.record, b.byName[replacement.Name] = &replacement, target
 	if replacement.Version > target.route.version {

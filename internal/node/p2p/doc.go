@@ -16,7 +16,7 @@
 //	  kind 2  sentAt(8) digest(512) record...     gossip request
 //	  kind 3  sentAt(8) wallClock(8) record...    gossip reply
 //	  kind 4  record...                           continuation of a reply
-//	record    ageMs(4) recordVersion(8) id(8) name site address apiURL release archive(1)
+//	record    ageMs(4) recordVersion(8) id(8) name site address apiURL release machine(8) build(8) archive(1)
 //
 //	stream    frame...                            the first frame in each direction is a hello
 //	frame     length(4) side(8) body

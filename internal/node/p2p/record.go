@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // maxRecordSize lets a gossip request hold a digest and any record, and a reply any two records.
@@ -23,6 +24,7 @@ type Peer struct {
 	APIURL  string `json:"api_url,omitempty"`
 	Archive bool   `json:"archive,omitempty"`
 	Release string `json:"release,omitempty"`
+	step.Profile
 	// LastHeard is set by ListPeers: the latest time, on this node's monotonic clock, at which
 	// this node or a gossip partner is known to have heard from the peer.
 	LastHeard time.Time `json:"-"`
@@ -59,7 +61,7 @@ func (r *record) validate() error {
 }
 
 func (r *record) getEncodedSize() int {
-	const fixedSize = 4 + 8 + 8 + 5 + 1 // ageMs, version, ID, five string lengths, archive
+	const fixedSize = 4 + 8 + 8 + 5 + 16 + 1 // ageMs, version, ID, five string lengths, profile, archive
 	return fixedSize + len(r.Name) + len(r.Site) + len(r.Address) + len(r.APIURL) + len(r.Release)
 }
 
@@ -68,6 +70,7 @@ func (r *record) appendEncoded(buffer []byte, age time.Duration) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, encodeMilliseconds(age))
 	buffer = r.AppendEncoded(binary.BigEndian.AppendUint64(buffer, r.Version))
 	buffer = wire.AppendString(wire.AppendString(wire.AppendString(buffer, r.Address), r.APIURL), r.Release)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(r.Machine)), r.Build)
 	if r.Archive {
 		return append(buffer, 1)
 	}
@@ -77,7 +80,8 @@ func (r *record) appendEncoded(buffer []byte, age time.Duration) []byte {
 func readRecord(reader *wire.Reader) agedRecord {
 	var r agedRecord
 	r.age, r.Version, r.Validator = readMilliseconds(reader), reader.ReadUint64(), chain.ReadValidator(reader)
-	r.Address, r.APIURL, r.Release, r.Archive = reader.ReadString(), reader.ReadString(), reader.ReadString(), reader.ReadUint8() != 0
+	r.Address, r.APIURL, r.Release = reader.ReadString(), reader.ReadString(), reader.ReadString()
+	r.Machine, r.Build, r.Archive = step.MachineID(reader.ReadUint64()), reader.ReadUint64(), reader.ReadUint8() != 0
 	if err := r.validate(); err != nil {
 		reader.Fail("peer record: %w", err)
 	}

@@ -135,6 +135,9 @@ func checkHistoryIsEmpty(dataDirectory string) error {
 func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	config.Release, config.Archive = current.Release, current.Archive
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
+	if hostID, err := l.ReadID(); err == nil { // Only an agent's host has an ID.
+		config.Machine = hostID
+	}
 	config.CredentialFile = l.options.CredentialFile
 	if config.SnapshotFile != "" {
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, filepath.Base(config.SnapshotFile))

@@ -22,6 +22,8 @@ type Context struct {
 	Process uint64
 	// Epoch is that of the durable state.
 	Epoch uint32
+	// Profiles includes the node's own. peers.View sets it.
+	Profiles Profiles
 
 	Now           time.Duration
 	Output        Output

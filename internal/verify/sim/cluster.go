@@ -64,6 +64,7 @@ type Cluster struct {
 	network      conditions
 	clients      clients
 	checker      checker
+	profileBook  profileBook
 	faultHistory []string
 }
 

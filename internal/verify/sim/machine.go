@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // machine is one core. Its runnable processes take turns, and work delays whatever follows it.
 type machine struct {
 	*shard
+	id step.MachineID
 	// costScale multiplies unitCosts, and slowdown is a fault on top of that.
 	costScale, slowdown float64
 	// busyUntil is when the core finishes the work that it has been charged for.
@@ -31,7 +34,7 @@ type usage struct {
 }
 
 func (c *Cluster) createMachine() *machine {
-	m := &machine{shard: c.shard, slowdown: 1}
+	m := &machine{shard: c.shard, id: step.MachineID(len(c.machines) + 1), slowdown: 1}
 	m.costScale = c.hardware.CostScale * math.Pow(speedSpread, c.random.Float64()-0.5)
 	if len(c.machineShards) > 0 {
 		m.shard = c.machineShards[len(c.machines)%len(c.machineShards)]

@@ -76,6 +76,7 @@ func (n *node) replaceKey() {
 	c.retireKey(n.disk.id)
 	n.disk.id = chain.ValidatorID(c.random.Uint64() | 1)
 	c.nodesByID[n.disk.id] = n
+	n.publishProfile()
 }
 
 // replaceDisk gives a stopped node another disk, with the key that is stored on it.
@@ -114,6 +115,9 @@ func (n *node) start() {
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
+	n.publishProfile()
+	c.profileBook.isShared = true
+	n.adoptProfiles()
 	n.engine.SetSignatureCheck(n.release.acceptsSignatures)
 	for _, record := range n.disk.records {
 		output, err := n.engine.Restore(record)
@@ -178,6 +182,7 @@ func (n *node) supervise() {
 	var action func()
 	n.disk.isUnverified = n.engine.IsDiskUnverified()
 	n.writeDueReceipts()
+	n.adoptProfiles()
 	switch n.readStatus(); {
 	case n.status.NeedsNewKey:
 		action = n.restartWithNewKey

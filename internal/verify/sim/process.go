@@ -31,6 +31,8 @@ type process struct {
 	// streamArrivalAt is when the messages sent so far will have reached each.
 	streamOpenAt, streamArrivalAt map[*node]time.Duration
 
+	profileRevision int
+
 	lastBatch     uint64
 	isSyncing     bool
 	receiptWriter receiptWriter
