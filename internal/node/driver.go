@@ -133,7 +133,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		parameters: parameters, isAutomaticStart: n.isAutomaticStart,
 	}
 	return []func(context.Context) error{
-		rosterChecker.run, logWriter.storeUnverifiedFlag, runner.followProfiles,
+		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines,
 		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}

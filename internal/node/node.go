@@ -39,6 +39,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/cpuload"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -68,10 +69,11 @@ type Node struct {
 	isAutomaticStart bool
 	control          atomic.Pointer[nodeconfig.Control]
 	role             archiveRole
-	// files, transport and bootClock come from the Environment.
-	files     vfs.FileSystem
-	transport transport.Host
-	bootClock clock.BootClock
+	// files, transport, bootClock and readCPUTimes come from the Environment.
+	files        vfs.FileSystem
+	transport    transport.Host
+	bootClock    clock.BootClock
+	readCPUTimes func() (cpuload.Times, error)
 	// Tests set logSegmentBytes, which replaces the store's default.
 	logSegmentBytes int64
 
@@ -112,6 +114,9 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
 	n.files, n.transport = cmp.Or[vfs.FileSystem](environment.Files, vfs.OS{}), cmp.Or[transport.Host](environment.Transport, transport.OS{})
 	n.bootClock, n.isAutomaticStart = environment.BootClock, environment.IsAutomaticStart
+	if n.readCPUTimes = environment.ReadCPUTimes; n.readCPUTimes == nil {
+		n.readCPUTimes = cpuload.ReadTimes
+	}
 	n.role.set.Store(new(archiveset.Set))
 	n.loadUnregisteredRole()
 	firstCheckDone := make(chan struct{})

@@ -9,9 +9,6 @@ import (
 	"rowena.example/snownet/internal/protocol/step"
 )
 
-// profileInterval is the pause between two checks for changed profiles.
-const profileInterval = 500 * time.Millisecond
-
 // getProfile returns what the node publishes about its process.
 func (n *Node) getProfile() step.Profile {
 	return step.Profile{Machine: step.ComputeMachineID(cmp.Or(n.config.Machine, "validator "+n.config.Name))}
@@ -26,9 +23,16 @@ func (r *engineRunner) updateProfiles(revision uint64) uint64 {
 	return revision
 }
 
-func (r *engineRunner) followProfiles(ctx context.Context) error {
-	for revision := uint64(0); r.network.Sleep(ctx, profileInterval); {
-		revision = r.updateProfiles(revision)
+// followMachines tells the engine of changed profiles, and of the load of its own machine.
+func (d *driver) followMachines(ctx context.Context) error {
+	readTimes := d.session.node.readCPUTimes
+	previous, _ := readTimes() // Without /proc, the node publishes the lowest load.
+	for revision := uint64(0); d.runner.network.Sleep(ctx, engine.LoadInterval); {
+		revision = d.runner.updateProfiles(revision)
+		if times, err := readTimes(); err == nil {
+			d.runner.inspect(func(e *engine.Engine, _ time.Duration) { e.AddLoadSample(times.ComputeBusyShare(previous)) })
+			previous = times
+		}
 	}
 	return nil
 }

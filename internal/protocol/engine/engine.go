@@ -64,6 +64,7 @@ type Engine struct {
 	epoch       uint32
 	nextTickAt  time.Duration
 	undecodable undecodableBlock
+	loadMeter   liveness.LoadMeter
 	// query and answer are decoded into, to reuse their memory.
 	query  message.Query
 	answer message.Answer

@@ -55,6 +55,7 @@ type Table struct {
 	cutoff   time.Duration
 	marks    []queryMark // Oldest first, at most MaxTimeout old.
 	nextSlot int
+	ownLoad  Load
 }
 
 // ResetSlot gives slot to a new validator, which is trusted until it times out.
@@ -86,7 +87,7 @@ func (t *Table) setCounter(now time.Duration, slot int, counter uint16) {
 
 // Beat advances the node's own counter. After a restart, Merge brings back the value it had reached.
 func (t *Table) Beat(now time.Duration, slot roster.Slot) {
-	t.setCounter(now, int(slot), max(t.getCounter(int(slot))+1, unknown+1))
+	t.setCounter(now, int(slot), max(t.getCounter(int(slot))/BeatIncrement*BeatIncrement+BeatIncrement, BeatIncrement)+uint16(t.ownLoad))
 }
 
 // KeepLive keeps the node's own slot unsuspected in this table, and leaves its counter still for its peers.

@@ -117,7 +117,7 @@ func (v *Validator) PopPackets(kind message.Kind) (receivers []chain.ValidatorID
 // this one, advance their heartbeats.
 func (v *Validator) PassTime(duration time.Duration, liveCount int) {
 	for endAt := v.Now + duration; v.Now < endAt; v.Now += liveness.Interval {
-		v.heartbeat++
+		v.heartbeat += liveness.BeatIncrement
 		segment := []byte{0, 0}
 		for range liveCount {
 			segment = binary.BigEndian.AppendUint16(segment, v.heartbeat)

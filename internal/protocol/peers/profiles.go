@@ -2,6 +2,7 @@ package peers
 
 import (
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -19,3 +20,9 @@ func (v *View) GetMachine(slot roster.Slot) step.MachineID {
 	}
 	return step.MachineID(v.GetID(slot))
 }
+
+// SetOwnLoad sets what the node's next heartbeats publish.
+func (v *View) SetOwnLoad(load liveness.Load) { v.table.SetOwnLoad(load) }
+
+// GetLoad returns the load of the machine of the member in slot. Validators hear of a change up to a second apart.
+func (v *View) GetLoad(slot roster.Slot) liveness.Load { return v.table.GetLoad(slot) }

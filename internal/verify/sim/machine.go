@@ -16,7 +16,9 @@ type machine struct {
 	costScale, slowdown float64
 	// busyUntil is when the core finishes the work that it has been charged for.
 	busyUntil time.Duration
-	runQueue  []*node
+	// idleTime is the time before busyUntil in which the core had no work.
+	idleTime time.Duration
+	runQueue []*node
 	// isDispatching says that runTurns is running or scheduled.
 	isDispatching bool
 	// isContended says that other processes are waiting during the current turn.
@@ -53,6 +55,7 @@ func (m *machine) chargeCost(kind costKind, unitCount int) {
 		return
 	}
 	if m.now > m.busyUntil {
+		m.idleTime += m.now - m.busyUntil
 		m.usage.pollTime += min(m.now-m.busyUntil, time.Duration(float64(idlePollTime)*m.costScale))
 	}
 	scale := m.costScale * m.slowdown

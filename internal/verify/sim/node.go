@@ -183,6 +183,7 @@ func (n *node) supervise() {
 	n.disk.isUnverified = n.engine.IsDiskUnverified()
 	n.writeDueReceipts()
 	n.adoptProfiles()
+	n.sampleLoad()
 	switch n.readStatus(); {
 	case n.status.NeedsNewKey:
 		action = n.restartWithNewKey

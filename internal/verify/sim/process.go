@@ -32,6 +32,7 @@ type process struct {
 	streamOpenAt, streamArrivalAt map[*node]time.Duration
 
 	profileRevision int
+	loadSample      loadSample
 
 	lastBatch     uint64
 	isSyncing     bool

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"maps"
+	"time"
 
+	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -36,5 +38,20 @@ func (n *node) adoptProfiles() {
 	if book := &n.cluster.profileBook; n.profileRevision != book.revision {
 		n.profileRevision = book.revision
 		n.engine.SetProfiles(book.profiles)
+	}
+}
+
+// loadSample is a machine's idleTime at some time.
+type loadSample struct{ at, idleTime time.Duration }
+
+// sampleLoad tells the engine how busy its machine is, every engine.LoadInterval.
+func (n *node) sampleLoad() {
+	m, previous := n.machine, n.loadSample
+	current := loadSample{m.getTime(), m.idleTime + m.getTime() - m.busyUntil}
+	if previous.at != 0 && current.at-previous.at < engine.LoadInterval {
+		return
+	}
+	if n.loadSample = current; previous.at != 0 {
+		n.engine.AddLoadSample(1 - float64(current.idleTime-previous.idleTime)/float64(current.at-previous.at))
 	}
 }
