@@ -1,9 +1,9 @@
 # The roster's table grows when a wiped node keeps returning
 
-Found by a model that followed other testers' leads. After twelve rounds of a wipe, an eviction and a prompt return, six validators had twelve entries. **This is open.**
+Found by a model that followed other testers' leads. After twelve rounds of a wipe, an eviction and a prompt return, six validators had twelve entries.
 
 **Cause.** A returning name considers only its first entry. If that one is too recent to reuse, the join appends another, even when the name's other entries are free.
-The table is part of the state that rule version 2 hashes, so the allocation cannot change.
+The table is part of the state that rule version 2 hashes, so the allocation of format 0 cannot change.
 
 **Options at the proposer,** both rejected by reasoning:
 
@@ -12,4 +12,6 @@ The table is part of the state that rule version 2 hashes, so the allocation can
 
 Either does more harm than the bug. Unused entries count in no quorum, new names take them, and the table is capped at 20,000.
 
-**Test.** `TestNodeThatKeepsReturningWithANewKeyReusesItsSlots` is an expected failure.
+**Fix.** From [format 1](chain-format.md) on, a join takes any reusable entry of its name.
+
+**Tests.** `TestNodeThatKeepsReturningWithANewKeyReusesItsSlots`, and `TestFormat0KeepsItsAllocationOfSlots`.

@@ -27,12 +27,12 @@ const (
 // roster is small exactly when most of its nodes need to return. Nor does the leave of a key that is not
 // staying. It changes no members, and only makes the earlier requests of its name stale.
 func (r *Roster) Apply(height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
-	return r.ApplyUnder(chain.Rules2, height, changes)
+	return r.ApplyUnder(chain.CurrentFormat, chain.Rules2, height, changes)
 }
 
 // ApplyUnder is Apply for a block of any version. Under chain.Rules1, every join is limited, and only a
-// staying key can leave.
-func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
+// staying key can leave. In chain.Format0, a returning node can reuse only the first entry of its name.
+func (r *Roster) ApplyUnder(format chain.FormatVersion, rules chain.RuleVersion, height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
 	if len(changes) == 0 {
 		return r, nil
 	}
@@ -59,6 +59,11 @@ func (r *Roster) ApplyUnder(rules chain.RuleVersion, height uint64, changes []ch
 		formerSlot := -1
 		if change.Kind == chain.Join && rules >= chain.Rules2 {
 			formerSlot = next.findFormerSlot(height, change.Validator.Name)
+		}
+		if formerSlot >= 0 && format >= chain.Format1 {
+			formerSlot = max(formerSlot, slices.IndexFunc(next.members, func(member Member) bool {
+				return member.Name == change.Validator.Name && next.isReusable(height, member)
+			}))
 		}
 		isLimited := formerSlot < 0
 		if isLimited && len(*recent) >= max(1, size/divisor) || next.IsStale(height, change) || !next.applyChange(height, change, formerSlot) {
@@ -134,12 +139,15 @@ func (r *Roster) cancelRequests(height uint64, validator chain.Validator) bool {
 	return true
 }
 
+// isReusable reports whether member's entry has outlived, at height, every change that it makes stale.
+func (r *Roster) isReusable(height uint64, member Member) bool {
+	return member.Until < height && height-max(member.Until, member.changedAt) >= lifetimeDepths*r.depth
+}
+
 // allocateSlot returns a slot for a key without an entry, or -1 if the table is full. A returning node
 // reuses only its formerSlot, so that it does not erase the entry of another that may return.
 func (r *Roster) allocateSlot(height uint64, formerSlot int) int {
-	isReusable := func(member Member) bool {
-		return member.Until < height && height-max(member.Until, member.changedAt) >= lifetimeDepths*r.depth
-	}
+	isReusable := func(member Member) bool { return r.isReusable(height, member) }
 	if formerSlot >= 0 && isReusable(r.members[formerSlot]) {
 		return formerSlot
 	}

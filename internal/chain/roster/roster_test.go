@@ -60,7 +60,7 @@ func TestEvictedNodesReturnInOneBlock(t *testing.T) {
 				joins = append(joins, chain.RosterChange{Kind: chain.Join, RequestHeight: height - 1, Validator: buildValidator(index, keyIndex)})
 			}
 			for rules, expected := range map[chain.RuleVersion]int{chain.Rules1: 6 + 1, chain.Rules2: 15 + 1} {
-				if next, _ := r.ApplyUnder(rules, height, joins); r.GetSize(height) != 6 || next.GetSize(height+testDepth) != expected {
+				if next, _ := r.ApplyUnder(chain.Format0, rules, height, joins); r.GetSize(height) != 6 || next.GetSize(height+testDepth) != expected {
 					t.Errorf("under version %d, the roster grows from %d to %d, expected 6 to %d", rules, r.GetSize(height), next.GetSize(height+testDepth), expected)
 				}
 			}
@@ -74,7 +74,7 @@ func TestLeaveOfANonMemberCancelsItsEarlierJoins(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const leaveHeight = 30
 			leave := []chain.RosterChange{{Kind: chain.Leave, RequestHeight: leaveHeight - 1, Validator: buildValidator(4, 0)}}
-			if _, applied := r.ApplyUnder(chain.Rules1, leaveHeight, leave); len(applied) != 0 {
+			if _, applied := r.ApplyUnder(chain.Format0, chain.Rules1, leaveHeight, leave); len(applied) != 0 {
 				t.Error("version 1 applied the leave of a non-member")
 			}
 			r, _ := r.Apply(leaveHeight, leave)
@@ -114,7 +114,7 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 					Validator: buildValidator(rapid.IntRange(0, 30).Draw(t, "name"), rapid.IntRange(0, 1).Draw(t, "key")),
 				}
 			}), 0, 6).Draw(t, "changes")
-			next, applied := r.ApplyUnder(rules, height, changes)
+			next, applied := r.ApplyUnder(chain.Format0, rules, height, changes)
 			for fixed := height + 1; fixed < height+testDepth; fixed++ {
 				if !slices.Equal(r.ListMembers(fixed), next.ListMembers(fixed)) {
 					t.Fatalf("block %d changed the members of height %d", height, fixed)

@@ -162,7 +162,7 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 }
 
 func (k *checker) extendChain(block *chain.Block) {
-	members, _ := k.getRoster().Apply(block.Height, block.Changes)
+	members, _ := k.getRoster().ApplyUnder(block.Format, chain.Rules2, block.Height, block.Changes)
 	k.accepted, k.rosters = append(k.accepted, block), append(k.rosters, members)
 	result := referenceResult{outcomes: k.reference.applyBlock(block)}
 	if k.checksBalances() {
