@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -46,6 +47,7 @@ var loadFaults = map[string]loadFault{
 		}
 		return c.endSicknesses
 	},
+	"steal": func(c *Cluster, _ *LoadOptions) func() { return c.stealCPU() },
 	"sick-proposer": func(c *Cluster, _ *LoadOptions) func() {
 		c.findProposer().sickness.omittedPercent = 10
 		return c.endSicknesses
@@ -67,6 +69,25 @@ var loadFaults = map[string]loadFault{
 		}
 		return func() {}
 	},
+}
+
+// stealCPU is a hypervisor that takes 5% of the median machine and 25% of the one at the 95th percentile, in
+// slices of meanSlice on average.
+func (c *Cluster) stealCPU() (undo func()) {
+	const medianShare, maxShare, meanSlice = 0.05, 0.5, 30 * time.Millisecond
+	hasEnded := false
+	for _, m := range c.machines {
+		share := min(medianShare*math.Exp(c.random.NormFloat64()), maxShare)
+		var stealSlice func()
+		stealSlice = func() {
+			if slice := time.Duration(m.random.ExpFloat64() * float64(meanSlice)); !hasEnded {
+				m.busyUntil = m.getTime() + slice
+				m.schedule(slice+time.Duration(m.random.ExpFloat64()*float64(meanSlice)*(1-share)/share), stealSlice)
+			}
+		}
+		m.schedule(c.drawDuration(0, time.Second), stealSlice)
+	}
+	return func() { hasEnded = true }
 }
 
 // ListLoadFaults returns the values of LoadOptions.Fault.
