@@ -64,3 +64,8 @@ Users pay with one more command: a deleted directory or subdirectory no longer s
   and so took the data of a renamed one. Nothing proves that an owner is gone, so adoption now always refuses, until the user deletes the labels behind the link.
   Copying the target instead was rejected: data is linked because it does not fit the root directory's disk.
 - **Only `up` and `add` checked a release's SHA-256.** `restart` and the faults that start a node now do so before they stop any. Automatic starts, `drain` and `churn` bypassed that, so the host now also records the hash at a node's first start, and checks it at each later one.
+- **Only `up` and `add` checked a release's SHA-256.** `restart` and the faults that start a node now do so before they stop any. An agent's automatic start, `drain` and the restarts of `churn` do not.
+- **The migration labeled unmounted mount points.** An earlier release leaves no label, so only the other files can show that a subdirectory is rightly empty. It is now
+  labeled only if the log recomputes all that it could hold, or if the node has never run and is no archive node. The returning disk is then `unlabeled`, and nothing on it is deleted.
+- **A node that was started by hand on a wholly unmounted disk** has no file that shows its earlier run, and starts as a new one. `recover` took its answer for that of the
+  member with its name, and dropped an accepted transfer that only the unmounted disk held. It now compares the node's key with the roster's.

@@ -6,4 +6,3 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
 - Seen without a test: `restart --resync --force` of a diverged archive node also quarantines the blocks that the two branches share.
-- Not fixed, without a test: if a disk is unmounted during the upgrade, the migration can label its empty mount point. That concerns `history/` on a chain up to `depth` or of a node that has never voted, `snapshots/` beside a whole log, and the whole disk of a hand-started node of release 1.

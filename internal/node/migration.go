@@ -40,7 +40,7 @@ func useUnmigratedDirectory(files vfs.FileSystem, config nodeconfig.Config, use 
 	if err != nil {
 		return fmt.Errorf("the migration of %s needs the genesis files, which every other node has: %w", config.DataDirectory, err)
 	}
-	err = use(migrate.Directory{Files: files, Path: config.DataDirectory, NodeName: config.Name, Genesis: genesis, Accounts: accounts})
+	err = use(migrate.Directory{Files: files, Path: config.DataDirectory, NodeName: config.Name, Genesis: genesis, Accounts: accounts, IsArchive: config.Archive})
 	if _, isUnavailable := errors.AsType[*label.UnavailableError](err); isUnavailable {
 		err = fmt.Errorf("%w. If that is not possible, --adopt gives the node a new key, and keeps what is left of its data", err)
 	}

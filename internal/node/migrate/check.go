@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/label"
@@ -36,6 +38,8 @@ func (d Directory) Check(ctx context.Context) error {
 	if err != nil && !storage.IsDamage(err) {
 		return err
 	}
+	_, peerFileErr := d.Files.GetFileID(filepath.Join(d.Path, nodeconfig.PeerFileName))
+	replay.mayHaveHistory = replay.mayHaveHistory || d.IsArchive || !errors.Is(peerFileErr, fs.ErrNotExist)
 	return cmp.Or(replay.err, replay.checkPartsArePresent(observed, d.Genesis.Parameters))
 }
 
@@ -57,16 +61,15 @@ type logReplay struct {
 	results        map[chain.Hash]*execution.Result
 	acceptedHeight uint64
 	snapshotHeight uint64
-	hasFirstBlock  bool
-	// hasRun is false for a log with only blocks above the snapshot, which 'generate' writes beside an empty history.
-	hasRun bool
-	err    error
+	// mayHaveHistory is false for a node that has never run and is no archive node. 'generate' gives it
+	// a snapshot, a log of the blocks above that, and no history.
+	mayHaveHistory bool
+	err            error
 }
 
 func (r *logReplay) applyRecord(record chain.Record) error {
 	switch block := record.Block; record.Kind {
 	case chain.BlockRecord:
-		r.hasFirstBlock = r.hasFirstBlock || block.Height == 1
 		if block.Height == 1 && block.Parent != r.genesisHash {
 			return fmt.Errorf("the log belongs to another network (genesis %.16s): move the directory away", block.Parent)
 		} else if highest := r.state.GetHighestRules(); block.Rules > highest {
@@ -83,21 +86,23 @@ func (r *logReplay) applyRecord(record chain.Record) error {
 		}
 		delete(r.results, record.BlockID)
 		r.acceptedHeight = max(r.acceptedHeight, record.Height)
-		r.hasRun = r.hasRun || record.Height <= r.snapshotHeight
+		r.mayHaveHistory = r.mayHaveHistory || record.Height <= r.snapshotHeight
 	case chain.VoteRecord, chain.LockRecord:
-		r.hasRun = true
+		r.mayHaveHistory = true
 	}
 	return nil
 }
 
-// checkPartsArePresent fails if a subdirectory is empty, although a node with this log has files there.
+// checkPartsArePresent fails if a subdirectory is empty, unless the log recomputes everything that an unmounted disk could hold there.
 func (r *logReplay) checkPartsArePresent(observed label.Observation, parameters chain.Parameters) error {
 	acceptedHeight := max(r.acceptedHeight, r.snapshotHeight)
+	// A log that has replaced a quarantined one may end below the history.
+	isLogComplete := r.state.Height >= acceptedHeight && !observed[0].HasFiles
 	expectsFiles := map[string]bool{
 		storage.LogDirectoryName: true,
 		// A crash may precede the first write of the history, and that of the first snapshot.
-		storage.HistoryDirectoryName:  r.hasRun && acceptedHeight > parameters.Depth,
-		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval || acceptedHeight > 0 && !r.hasFirstBlock,
+		storage.HistoryDirectoryName:  r.mayHaveHistory && (acceptedHeight > parameters.Depth || !isLogComplete),
+		storage.SnapshotDirectoryName: acceptedHeight >= 2*parameters.SnapshotInterval || r.state.Height < acceptedHeight,
 	}
 	for _, part := range observed[1:] {
 		if !part.HasFiles && part.Label == nil && expectsFiles[filepath.Base(part.Path)] {

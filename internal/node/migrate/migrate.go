@@ -33,6 +33,8 @@ type Directory struct {
 	NodeName string
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
+	// IsArchive says that the node is configured as an archive node.
+	IsArchive bool
 }
 
 // Report describes a finished migration.

@@ -254,15 +254,16 @@ func TestRuleVersionThatAnUndecidedBlockActivatesIsRefusedWithoutAWrite(t *testi
 		require.NoError(t, opened.Log.Commit([]chain.Record{{Kind: chain.BlockRecord, Height: 1, BlockID: block.ID, Block: block}}))
 	})
 	forbidWrites(t, files)
-	_, err = Directory{files, storetest.TestDirectory, "n0", genesis, accounts}.Run(t.Context(), markDirectory)
+	_, err = Directory{files, storetest.TestDirectory, "n0", genesis, accounts, false}.Run(t.Context(), markDirectory)
 	require.ErrorAs(t, err, new(*execution.UnknownRulesError))
 }
 
 func TestPrunedLogProvesThatASnapshotExisted(t *testing.T) {
 	observed, parameters := label.Observation{{}, {Path: storage.SnapshotDirectoryName}}, chain.DefaultParameters()
-	replay := logReplay{acceptedHeight: parameters.SnapshotInterval + 1, hasFirstBlock: true}
+	replay := logReplay{acceptedHeight: parameters.SnapshotInterval + 1, state: new(execution.State)}
+	replay.state.Height = replay.acceptedHeight
 	require.NoError(t, replay.checkPartsArePresent(observed, parameters))
-	replay.hasFirstBlock = false
+	replay.state.Height = 0
 	require.ErrorAs(t, replay.checkPartsArePresent(observed, parameters), new(*label.UnavailableError))
 }
 

@@ -212,5 +212,5 @@ func (g quorumGuard) checkPlan(plan *Plan) error {
 	if serving := g.Filter(inventory.NodeStatus.IsVotingAndServing); len(serving) > 0 {
 		return fmt.Errorf("%w: %s could not be stopped, and still serves", inventory.ErrLiveQuorum, inventory.FormatNames(inventory.ListNames(serving)))
 	}
-	return nil
+	return g.checkUnmanagedKeys(plan)
 }
