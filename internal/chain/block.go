@@ -10,21 +10,27 @@ import (
 // MaxBlockTransfers is the greatest Parameters.BlockTransfers. Such a block has 2.4 MB, and fits in one peer message.
 const MaxBlockTransfers = 24576
 
-// Block is a header, then a count and the roster changes, then a count and the transactions.
+// Block is a header, then a count and the roster changes, then a count and the transactions. From Format1
+// on, its parts follow if it has any.
 type Block struct {
 	Header
 	ID        Hash
 	Changes   []RosterChange
 	Transfers []Transfer
+	// Parts cover the first of Transfers, in order. The others have no verdicts.
+	Parts []Part
 	encoded   []byte
 }
 
-// NewBlock encodes a block and computes its ID. It keeps changes and transfers.
-func NewBlock(header Header, changes []RosterChange, transfers []Transfer) *Block {
+// NewBlock encodes a block and computes its ID. It keeps changes, transfers and parts.
+func NewBlock(header Header, changes []RosterChange, transfers []Transfer, parts ...Part) *Block {
 	if header.Rules == 0 {
 		panic("chain: the header of a new block has no rule version")
 	}
-	size := header.Size() + 8
+	if header.Format < Format1 {
+		parts = nil
+	}
+	size := header.Size() + 8 + getMaxPartsSize(parts)
 	for i := range transfers {
 		size += transfers[i].GetEncodedSize()
 	}
@@ -33,10 +39,12 @@ func NewBlock(header Header, changes []RosterChange, transfers []Transfer) *Bloc
 	for _, change := range changes {
 		encoded = change.AppendEncoded(encoded)
 	}
-	encoded = appendTransfers(encoded, header.Format, transfers)
+	if encoded = appendTransfers(encoded, header.Format, transfers); len(parts) > 0 {
+		encoded = AppendParts(encoded, parts)
+	}
 	header.BodyHash = ComputeHash(encoded[header.Size():])
 	id := ComputeHash(header.AppendEncoded(encoded[:0]))
-	return &Block{Header: header, ID: id, Changes: changes, Transfers: transfers, encoded: encoded}
+	return &Block{Header: header, ID: id, Changes: changes, Transfers: transfers, Parts: parts, encoded: encoded}
 }
 
 // Bytes returns the block's encoding, which the caller must not modify.
@@ -62,6 +70,11 @@ func DecodeBlock(data []byte) (*Block, error) {
 	}
 	if block.Transfers = readTransfers(&reader, header.Format); len(block.Transfers) > MaxBlockTransfers {
 		reader.Fail("%d transfers exceed the limit of %d", len(block.Transfers), MaxBlockTransfers)
+	}
+	if header.Format >= Format1 && reader.Len() > 0 {
+		if block.Parts = ReadParts(&reader, len(block.Transfers)); len(block.Parts) == 0 {
+			reader.Fail("the list of parts is empty, expected it to be omitted")
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("block at height %d: %w", header.Height, err)

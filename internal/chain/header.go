@@ -52,7 +52,7 @@ type Header struct {
 	// SnapshotHash is set only where Parameters.GetCommittedSnapshot names a snapshot. It commits
 	// to the logical state at that height; under Rules1, to its encoding.
 	SnapshotHash Hash
-	// BodyHash covers the roster changes and the transfers. NewBlock sets it.
+	// BodyHash covers the roster changes, the transfers and the parts. NewBlock sets it.
 	BodyHash Hash
 
 	// OutcomesHash is HashOutcomes of the block's outcomes. It and the following fields are zero

@@ -42,6 +42,9 @@ func (r *Reader) ReadBytes(length int) []byte {
 	return field
 }
 
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return len(r.data) }
+
 // ReadRest returns all remaining bytes without copying them.
 func (r *Reader) ReadRest() []byte { return r.ReadBytes(len(r.data)) }
 

@@ -12,10 +12,10 @@ import (
 
 // A delta encodes a block by reference to a base block that the receiver holds:
 //
-//	deltaMarker(2) blockID(32) baseID(32) count(4) index(2)... remainder
+//	deltaMarker(2) blockID(32) baseID(32) count(4) index(2)... parts remainder
 //
 // Each index selects a transfer of the base, or with remainderIndex the next one of the remainder.
-// The remainder is the block without the transfers that the base has.
+// The remainder is the block without its parts, and without the transfers that the base has.
 const (
 	// No block begins with deltaMarker, since chain.Format0 never follows chain.FormatMarker.
 	deltaMarker    = "\x00\x00"
@@ -41,7 +41,7 @@ func EncodeDelta(block, base *chain.Block) []byte {
 		}
 		delta = binary.BigEndian.AppendUint16(delta, index)
 	}
-	return append(delta, chain.NewBlock(block.Header, block.Changes, remainder).Bytes()...)
+	return append(chain.AppendParts(delta, block.Parts), chain.NewBlock(block.Header, block.Changes, remainder).Bytes()...)
 }
 
 // DecodeDelta reverses EncodeDelta, and checks the result against its ID. It returns nil and no error
@@ -50,7 +50,8 @@ func DecodeDelta(delta []byte, findBlock func(chain.Hash) *chain.Block) (*chain.
 	reader := wire.NewReader(delta)
 	reader.ReadBytes(len(deltaMarker))
 	id, baseID := chain.Hash(reader.ReadHash()), reader.ReadHash()
-	indexes, encodedRemainder := reader.ReadBytes(2*reader.ReadCount(2)), reader.ReadRest()
+	indexes := reader.ReadBytes(2 * reader.ReadCount(2))
+	parts, encodedRemainder := chain.ReadParts(&reader, len(indexes)/2), reader.ReadRest()
 	if len(indexes) > 2*chain.MaxBlockTransfers {
 		reader.Fail("%d transfers exceed the limit of %d", len(indexes)/2, chain.MaxBlockTransfers)
 	}
@@ -76,7 +77,7 @@ func DecodeDelta(delta []byte, findBlock func(chain.Hash) *chain.Block) (*chain.
 			return nil, fmt.Errorf("transfer %d of a delta has index %d, which is in neither its base nor its remainder", i, index)
 		}
 	}
-	if block = chain.NewBlock(remainder.Header, remainder.Changes, transfers); block.ID != id {
+	if block = chain.NewBlock(remainder.Header, remainder.Changes, transfers, parts...); block.ID != id {
 		return nil, fmt.Errorf("a delta yields block %s, expected %s", block.ID, id)
 	}
 	return block, nil
