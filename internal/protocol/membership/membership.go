@@ -22,6 +22,8 @@ const (
 	// shutdownNotice is how long a stopping node goes on working with its heartbeat still, which
 	// gives its peers time to route around it.
 	shutdownNotice = 700 * time.Millisecond
+	// A roster with more than maxLeaveReceivers live members evicts a leaver that is far behind.
+	maxLeaveReceivers = 2 * roster.MinSizeAfterEviction
 )
 
 // Mode is what the operator has asked of the node. It only advances.
@@ -125,6 +127,7 @@ func (m *Membership) RequestChange() {
 	}
 	if m.gates.GetPhase() != readiness.Ready {
 		m.requestJoinThroughSpare()
+		m.requestLeaveFromBehind()
 		return
 	}
 	change := chain.RosterChange{Kind: chain.Leave, RequestHeight: m.chain.GetState().Height, Validator: m.step.Self}
@@ -143,6 +146,26 @@ func (m *Membership) RequestChange() {
 	m.SubmitChange(change)
 }
 
+// requestLeaveFromBehind lets a draining member leave that cannot catch up, as with a full disk. A small roster
+// cannot evict it. The node does not know the proposer, so it asks every live member.
+func (m *Membership) requestLeaveFromBehind() {
+	self, _ := m.peers.GetSelf()
+	height, _ := m.gates.GetNetworkHead()
+	if m.mode != Draining || self == nil || self.Until != roster.NoEnd || height <= m.chain.GetHorizon() || m.peers.GetSpan().LiveCount > maxLeaveReceivers {
+		return
+	}
+	m.askedAt = m.step.Now
+	for slot := range roster.Slot(m.peers.GetRoster().SlotCount()) {
+		if m.peers.IsLive(slot) && !m.peers.IsSelf(slot) {
+			m.sendChange(slot, chain.RosterChange{Kind: chain.Leave, RequestHeight: height, Validator: m.step.Self})
+		}
+	}
+}
+
+func (m *Membership) sendChange(slot roster.Slot, change chain.RosterChange) {
+	m.step.SendPacket(m.peers.GetID(slot), message.KindChange, func(buffer []byte, _ int) []byte { return change.AppendEncoded(buffer) })
+}
+
 // SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.
 func (m *Membership) SubmitChange(change chain.RosterChange) {
 	slots := m.peers.GetRoles().Proposers
@@ -157,7 +180,7 @@ func (m *Membership) SubmitChange(change chain.RosterChange) {
 		if m.peers.IsSelf(slot) {
 			m.ReceiveChange(change)
 		} else {
-			m.step.SendPacket(m.peers.GetID(slot), message.KindChange, func(buffer []byte, _ int) []byte { return change.AppendEncoded(buffer) })
+			m.sendChange(slot, change)
 		}
 	}
 }

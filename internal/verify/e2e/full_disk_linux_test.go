@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // mountSmallDisk mounts a file system at directory, or skips the test if that is not permitted.
@@ -48,14 +47,14 @@ func moveN3ToFullDisk(t *testing.T, n *testNetwork, nodeDisk string) string {
 	return nodeDirectory
 }
 
-// n3 can leave only by an eviction, and no eviction leaves fewer than three validators.
+// No eviction leaves fewer than three validators, so n3 must request its leave although it cannot catch up.
 func TestDrainToOneValidatorEndsIfALeaverHasAFullDisk(t *testing.T) {
 	nodeDisk := t.TempDir()
 	mountSmallDisk(t, nodeDisk)
 	n := startNetwork(t, 4, shortSchedule)
 	n.runCommand("drain n1")
 	nodeDirectory := moveN3ToFullDisk(t, n, nodeDisk)
-	// Until it is far behind, n3 can still request its own leave.
+	// Until it is far behind, n3 requests its leave like any other node.
 	n.waitUntil(func() error {
 		n.runCommand("replay --rate 100 --duration 1s")
 		if n.findNode("n0").AcceptedHeight < n.findNode("n3").AcceptedHeight+64 {
@@ -63,14 +62,7 @@ func TestDrainToOneValidatorEndsIfALeaverHasAFullDisk(t *testing.T) {
 		}
 		return nil
 	})
-	drain := n.startCommand("drain n2 n3 --timeout 10s")
-	var violation error
-	if drain.waitForExit() != 0 && strings.Contains(drain.formatOutput(), "--timeout 10s expired") {
-		violation = errors.New(drain.formatOutput())
-	}
-	knownissue.ExpectFailure(t, "drain-below-three-awaits-eviction", violation)
-	require.NoError(t, os.Remove(filepath.Join(nodeDisk, "filler")))
-	n.runCommand("drain n2 n3")
+	n.runCommand("drain n2 n3 --timeout 10s")
 	n.waitForStatus("n0", "serve alone", func(status client.Status) bool {
 		return status.RosterSize == 1 && status.Health == client.HealthServing
 	})
