@@ -54,6 +54,7 @@ agent runs no command or program that is sent to it.`,
 			return newUsageError("--listen: %w", err)
 		}
 		options.BindHost, options.RootDirectory = cmp.Or(bindHost, "0.0.0.0"), app.directory
+		options.Environment = app.environment
 		options.CredentialFile = cmp.Or(options.CredentialFile, filepath.Join(app.directory, cluster.CredentialFileName))
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
@@ -63,7 +64,7 @@ agent runs no command or program that is sent to it.`,
 			return err
 		}
 		server.Tasks = agentTasks
-		listener, err := net.Listen("tcp", *listenAddress)
+		listener, err := app.environment.Transport.Listen(*listenAddress)
 		if err != nil {
 			return err
 		}

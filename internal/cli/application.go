@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -34,6 +35,7 @@ type application struct {
 	json      bool
 	timeout   time.Duration
 
+	environment    process.Environment
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	progressMutex  sync.Mutex
@@ -84,7 +86,7 @@ func (a *application) applyTimeout(command *cobra.Command, defaultTimeout time.D
 // newNetwork returns a handle on --dir, which need not hold a network yet. Its progress is reported
 // on standard error.
 func (a *application) newNetwork() (*cluster.Network, error) {
-	network, err := cluster.New(a.directory)
+	network, err := cluster.NewInEnvironment(a.environment, a.directory)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"reflect"
 	"strconv"
 	"strings"
@@ -19,7 +18,6 @@ import (
 
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -44,14 +42,13 @@ stop the node gracefully, and SIGHUP makes it read its control file again.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// SIGHUP ends a process without a handler, so this comes before all slow work.
 			hangups := make(chan os.Signal, 1)
-			signal.Notify(hangups, syscall.SIGHUP)
-			defer signal.Stop(hangups)
+			defer app.environment.NotifySignal(hangups, syscall.SIGHUP)()
 			config, err := flags.buildConfig(command.Flags())
 			if err != nil {
 				return newUsageError("%w", err)
 			}
 			if shouldAdopt {
-				instance, err := node.AdoptDataDirectory(vfs.OS{}, config)
+				instance, err := node.AdoptDataDirectory(app.environment.Files, config)
 				if err != nil {
 					return err
 				}
@@ -76,7 +73,7 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
-	validator, err := node.New(config, node.Environment{IsAutomaticStart: os.Getenv(nodeconfig.AutomaticStartVariable) != ""}, logger)
+	validator, err := node.New(config, node.NewEnvironment(app.environment), logger)
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,9 @@ func newRecoveryTipCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use: recovery.TipCommandName, Hidden: true, Args: cobra.NoArgs,
 		Short: "Verify a stopped node's chain for another process's recover", Example: "  snownet recover " + recovery.TipCommandName + " --dir /var/lib/snownet < request.json",
-		RunE: func(*cobra.Command, []string) error { return recovery.ServeTip(app.directory, app.stdin, app.stdout) },
+		RunE: func(*cobra.Command, []string) error {
+			return recovery.ServeTip(app.environment, app.directory, app.stdin, app.stdout)
+		},
 	}
 }
 

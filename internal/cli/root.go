@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // commandGroups lists every command, under its heading in the help text.
@@ -79,11 +81,16 @@ var commandGroups = []struct {
 // Execute runs the command that arguments name, and returns its exit status. Canceling ctx
 // interrupts the command.
 func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, arguments: arguments}
+	return ExecuteInEnvironment(ctx, process.Environment{}, arguments, stdin, stdout, stderr)
+}
+
+// ExecuteInEnvironment is Execute on another machine than the operating system's.
+func ExecuteInEnvironment(ctx context.Context, environment process.Environment, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	app := &application{environment: environment.ApplyDefaults(), stdin: stdin, stdout: stdout, stderr: stderr, arguments: arguments}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
 	requested, _, _ := root.Find(arguments) // ExecuteContextC reports an unknown command.
-	ctx, stop := watchOutputSignals(ctx, requested)
+	ctx, stop := watchOutputSignals(ctx, app.environment, requested)
 	defer stop()
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)

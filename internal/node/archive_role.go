@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -66,7 +65,7 @@ func (n *Node) listKnownArchives(set *archiveset.Set) []string {
 
 // removeUnregisteredRole deletes the file of loadUnregisteredRole.
 func (n *Node) removeUnregisteredRole() {
-	_ = os.Remove(filepath.Join(n.config.DataDirectory, nodeconfig.ArchiveFileName)) // The next start tries again.
+	_ = n.stateFiles.Remove(filepath.Join(n.config.DataDirectory, nodeconfig.ArchiveFileName)) // The next start tries again.
 }
 
 func newChainView(state *execution.State) statesync.ChainView {

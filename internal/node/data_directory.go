@@ -51,7 +51,7 @@ func (n *Node) checkLabel(markDirectory string) (err error) {
 
 // hasRunUnbound reports whether the node has served from a data directory whose path is unknown.
 func (n *Node) hasRunUnbound(binding label.Binding, markDirectory string) bool {
-	epochs, err := lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash)
+	epochs, err := lineage.Open(n.stateFiles, markDirectory, n.config.Name, n.config.GenesisHash)
 	// The default mark directory is this node's alone, so the high-water mark of any key shows a run.
 	entries, _ := n.files.ListFiles(markDirectory)
 	hasMark := n.config.MarkDirectory == "" && slices.ContainsFunc(entries, func(entry vfs.Entry) bool {

@@ -41,7 +41,7 @@ func (s *session) runDriverUnlessDiverged(ctx context.Context) error {
 		HeadHeight: head.Height, HeadID: head.BlockID, HeadEpoch: head.Epoch,
 	}
 	n.reportVerdict(&verdict)
-	if err := n.health.logWrite.run(ctx, func() error { return lineage.WriteVerdict(n.config.DataDirectory, verdict) }); err != nil {
+	if err := n.health.logWrite.run(ctx, func() error { return lineage.WriteVerdict(n.stateFiles, n.config.DataDirectory, verdict) }); err != nil {
 		return fmt.Errorf("record that the node has diverged (%w): %w", divergence, err)
 	}
 	return errRebuildEngine
@@ -81,7 +81,7 @@ func (s *session) waitWhileDiverged(ctx context.Context, verdict *lineage.Verdic
 	}
 	n.logger.Info("a recovery has kept this node's chain, so it is no longer diverged", "epoch", epoch)
 	n.health.updateReport(func(*healthReport) { n.health.forkReason = "" })
-	return lineage.RemoveVerdict(n.config.DataDirectory)
+	return lineage.RemoveVerdict(n.stateFiles, n.config.DataDirectory)
 }
 
 // lacksEpoch reports whether the node has replayed its log without reaching epoch.

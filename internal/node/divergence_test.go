@@ -113,7 +113,7 @@ func TestQuorumOfAnEndedEpochDoesNotServe(t *testing.T) {
 	network := newTestNetwork(t, 1)
 	node := network.nodes[0]
 	buildStoredChain(network, 3).writeLog(node, 1)
-	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(node.config.GenesisDirectory, node.config.Name), node.config.Name, network.genesis.Hash)
+	epochs, err := lineage.Open(vfs.OS{}, nodeconfig.FormatMarkDirectory(node.config.GenesisDirectory, node.config.Name), node.config.Name, network.genesis.Hash)
 	require.NoError(t, err)
 	require.NoError(t, epochs.RecordEpoch(1, lineage.Starts{{Epoch: 1, Height: 4}}))
 	node.start()

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/cpuload"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -13,6 +15,18 @@ type Environment struct {
 	Transport    transport.Host
 	BootClock    clock.BootClock
 	ReadCPUTimes func() (cpuload.Times, error)
+	// StateFiles takes the writes of the small files that package statefile reads from the operating system.
+	StateFiles vfs.FileSystem
+	// PID is the process ID in the status.
+	PID int
 	// IsAutomaticStart says that a supervisor, and no operator, started the node.
 	IsAutomaticStart bool
+}
+
+// NewEnvironment returns the Environment of a node that is the only one of its process.
+func NewEnvironment(own process.Environment) Environment {
+	return Environment{
+		Files: own.Files, StateFiles: own.Files, Transport: own.Transport, BootClock: own.BootClock,
+		PID: own.IdentifySelf().PID, IsAutomaticStart: own.GetVariable(nodeconfig.AutomaticStartVariable) != "",
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storetest"
 )
@@ -41,7 +42,7 @@ func restartWithForeignHistory(t *testing.T, forkHeight, ownHeight uint64, alter
 	alter(&header)
 	foreign := append(blocks[:forkHeight-1:forkHeight-1], chain.ExecutedBlock{Block: chain.NewBlock(header, nil, blocks[forkHeight-1].Transfers), Outcomes: blocks[forkHeight-1].Outcomes})
 	historyDirectory := filepath.Join(archive.config.DataDirectory, "history")
-	require.NoError(t, statefile.RemoveMatching(historyDirectory, `[0-9].*|checked`))
+	require.NoError(t, statefile.RemoveMatching(vfs.OS{}, historyDirectory, `[0-9].*|checked`))
 	for _, run := range [][]chain.ExecutedBlock{foreign, blocks[ownHeight-1:]} {
 		sourceDirectory := t.TempDir()
 		require.NoError(t, store.Use(sourceDirectory, store.Options{}, func(source *store.Store) error {

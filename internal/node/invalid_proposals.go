@@ -8,6 +8,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -23,6 +24,7 @@ type storedProposals struct {
 // invalidProposalFile keeps the invalid proposals across engines and processes. Its methods may be
 // called concurrently, except that save has one caller at a time.
 type invalidProposalFile struct {
+	files         vfs.FileSystem
 	path, release string
 	saved         []client.InvalidProposal
 
@@ -31,8 +33,8 @@ type invalidProposalFile struct {
 }
 
 // load must precede the other methods. A missing or damaged file counts as empty.
-func (f *invalidProposalFile) load(config nodeconfig.Config) {
-	f.path, f.release = filepath.Join(config.DataDirectory, invalidProposalFileName), config.Release
+func (f *invalidProposalFile) load(files vfs.FileSystem, config nodeconfig.Config) {
+	f.files, f.path, f.release = files, filepath.Join(config.DataDirectory, invalidProposalFileName), config.Release
 	stored, _ := statefile.ReadJSON[storedProposals](f.path)
 	if f.saved = stored.Proposals; stored.Release == f.release {
 		for _, proposal := range stored.Proposals {
@@ -60,7 +62,7 @@ func (f *invalidProposalFile) listProposals() (proposals []client.InvalidProposa
 
 // save writes the file if it is outdated. The next call repeats a failed write.
 func (f *invalidProposalFile) save() {
-	if proposals := f.listProposals(); !slices.Equal(proposals, f.saved) && statefile.WriteJSON(f.path, storedProposals{f.release, proposals}) == nil {
+	if proposals := f.listProposals(); !slices.Equal(proposals, f.saved) && statefile.WriteJSON(f.files, f.path, storedProposals{f.release, proposals}) == nil {
 		f.saved = proposals
 	}
 }

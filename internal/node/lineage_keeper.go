@@ -23,7 +23,7 @@ const memberIntervalPerPeer = 10 * time.Millisecond
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {
-	if n.epochs, err = lineage.Open(markDirectory, n.config.Name, n.config.GenesisHash); err != nil {
+	if n.epochs, err = lineage.Open(n.stateFiles, markDirectory, n.config.Name, n.config.GenesisHash); err != nil {
 		n.logger.Warn("ignoring the stored record of epochs and keys", "error", err)
 	}
 	n.reportVerdict(lineage.ReadVerdict(n.config.DataDirectory))

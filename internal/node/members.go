@@ -68,7 +68,7 @@ func (n *Node) BeginDrain(token string) error {
 	control := *n.control.Load()
 	control.Drain = true
 	if n.config.ControlFile != "" {
-		if err := statefile.WriteJSON(n.config.ControlFile, control); err != nil {
+		if err := statefile.WriteJSON(n.stateFiles, n.config.ControlFile, control); err != nil {
 			return fmt.Errorf("write control file: %w", err)
 		}
 	}
@@ -82,7 +82,7 @@ func (n *Node) BeginDrain(token string) error {
 // exactly one exits, whatever their clocks.
 func (s *session) watchNamesakes(ctx context.Context) error {
 	// The transport uses no proxy, and keeps no connection.
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: namesakeProbeTimeout}
+	httpClient := &http.Client{Transport: &http.Transport{DialContext: s.node.transport.DialContext, DisableKeepAlives: true}, Timeout: namesakeProbeTimeout}
 	for s.network.Sleep(ctx, namesakeInterval) {
 		namesake, found := s.network.TakeNamesake()
 		if !found {

@@ -96,8 +96,8 @@ func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64
 	network.genesis, err = chain.NewGenesis(parameters, accounts, validators)
 	require.NoError(t, err)
 	network.accounts, network.signer = accounts, keys.NewSigner(seed, network.genesis.Hash)
-	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.GenesisFileName), network.genesis.Bytes()))
-	require.NoError(t, statefile.Write(filepath.Join(network.directory, "genesis", chain.AccountsFileName), accounts))
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(network.directory, "genesis", chain.GenesisFileName), network.genesis.Bytes()))
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(network.directory, "genesis", chain.AccountsFileName), accounts))
 	for _, validator := range validators {
 		network.createNode().formatDisk(vfs.OS{}, validator.ID)
 	}
@@ -227,7 +227,7 @@ func (n *testNode) waitForHeight(height uint64) client.Status {
 }
 
 func (n *testNode) setControl(control nodeconfig.Control) {
-	require.NoError(n.network.t, statefile.WriteJSON(n.config.ControlFile, control))
+	require.NoError(n.network.t, statefile.WriteJSON(vfs.OS{}, n.config.ControlFile, control))
 	require.NoError(n.network.t, n.node.ReloadControl())
 }
 

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -69,8 +70,10 @@ type Node struct {
 	isAutomaticStart bool
 	control          atomic.Pointer[nodeconfig.Control]
 	role             archiveRole
-	// files, transport, bootClock and readCPUTimes come from the Environment.
+	// These come from the Environment.
 	files        vfs.FileSystem
+	stateFiles   vfs.FileSystem
+	pid          int
 	transport    transport.Host
 	bootClock    clock.BootClock
 	readCPUTimes func() (cpuload.Times, error)
@@ -117,6 +120,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	if n.readCPUTimes = environment.ReadCPUTimes; n.readCPUTimes == nil {
 		n.readCPUTimes = cpuload.ReadTimes
 	}
+	n.stateFiles, n.pid = cmp.Or[vfs.FileSystem](environment.StateFiles, vfs.OS{}), cmp.Or(environment.PID, os.Getpid())
 	n.role.set.Store(new(archiveset.Set))
 	n.loadUnregisteredRole()
 	firstCheckDone := make(chan struct{})
@@ -124,7 +128,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	n.metrics = newMetricSet(n.GetStatus)
 	n.server = api.NewServer(api.Config{Name: config.Name, Backend: n, FindValidatorName: n.findValidatorName, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{bootClock: n.bootClock, dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
-	n.health.invalidProposals.load(config)
+	n.health.invalidProposals.load(n.stateFiles, config)
 	return n, n.ReloadControl()
 }
 
@@ -270,5 +274,5 @@ func (n *Node) markDrained() error {
 	if n.config.ControlFile == "" {
 		return nil
 	}
-	return statefile.Write(filepath.Join(filepath.Dir(n.config.ControlFile), nodeconfig.DrainedFileName), nil)
+	return statefile.Write(n.stateFiles, filepath.Join(filepath.Dir(n.config.ControlFile), nodeconfig.DrainedFileName), nil)
 }

@@ -53,7 +53,7 @@ func (n *Node) runSession(ctx context.Context) error {
 			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release, Profile: n.getProfile(),
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
-		PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
+		Files: n.stateFiles, PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
 		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Transport: n.transport, Logger: n.logger,
 	})
 	if err != nil {
@@ -148,7 +148,7 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 		return nil
 	}
 	n.health.reportStarting(statesync.PhaseGenesis, "loading the genesis")
-	err = s.syncClient.EnsureGenesis(ctx, n.config.GenesisDirectory, n.config.GenesisHash, func(err error) {
+	err = s.syncClient.EnsureGenesis(ctx, n.stateFiles, n.config.GenesisDirectory, n.config.GenesisHash, func(err error) {
 		n.health.reportStarting(statesync.PhaseGenesis, fmt.Sprintf("downloading the genesis; the last attempt failed: %v", err))
 	})
 	if err != nil {

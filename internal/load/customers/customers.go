@@ -21,6 +21,7 @@ import (
 
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -108,7 +109,7 @@ func Update(ctx context.Context, directory string, change func(*Mapping) error) 
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return statefile.RunLocked(ctx, filepath.Join(directory, lockFileName), func() error {
+	return statefile.RunLocked(ctx, vfs.OS{}, filepath.Join(directory, lockFileName), func() error {
 		mapping, err := Read(directory)
 		if err != nil {
 			return err
@@ -123,7 +124,7 @@ func AddSpareAccounts(customerEnd, minSpareCount int) int {
 }
 
 // Save stores a mapping that Update has read.
-func (m *Mapping) Save() error { return statefile.WriteJSON(m.Path, m) }
+func (m *Mapping) Save() error { return statefile.WriteJSON(vfs.OS{}, m.Path, m) }
 
 // normalizeName makes Unicode compatibility forms, such as a no-break space, one name. Letter case
 // is significant, as it is in many account identifiers.

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // recordedNetwork has the methods that New calls.
@@ -47,4 +48,8 @@ func TestPauseWithoutALoggedEndLastsUntilTheNodeRanAgain(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, map[string]string{"paused": "paused", "resumed": "paused", "restarted": "paused"}, explainer.findFaults(15_000, 16_000).byNode)
 	assert.Equal(t, map[string]string{"paused": "paused"}, explainer.findFaults(30_000, 31_000).byNode)
+}
+
+func (recordedNetwork) GetEnvironment() process.Environment {
+	return process.Environment{}.ApplyDefaults()
 }

@@ -32,6 +32,7 @@ import (
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 const fakeBlockInterval = 20 * time.Millisecond
@@ -379,4 +380,8 @@ func requireEqual[T comparable](t fatalReporter, name string, actual, expected T
 // CheckAncestry proves every position, since the network has one chain.
 func (n *fakeNode) CheckAncestry(context.Context, uint64, chain.Hash) (ancestry.Verdict, error) {
 	return ancestry.Ancestor, nil
+}
+
+func (*fakeNetwork) GetEnvironment() process.Environment {
+	return process.Environment{}.ApplyDefaults()
 }

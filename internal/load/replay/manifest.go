@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const manifestVersion = 1
@@ -98,14 +99,14 @@ func checkManifestIsNew(path string) error {
 func (m *manifest) createFile(ctx context.Context, path string) error {
 	contents, contentsErr := json.Marshal(m)
 	data, fileErr := json.Marshal(manifestFile{chain.ComputeHash(contents), contents})
-	if err := errors.Join(contentsErr, fileErr, statefile.MakeDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(contentsErr, fileErr, vfs.OS{}.MakeDirectory(filepath.Dir(path))); err != nil {
 		return err
 	}
-	return statefile.RunDirectoryLocked(ctx, filepath.Dir(path), func() error {
+	return statefile.RunDirectoryLocked(ctx, vfs.OS{}, filepath.Dir(path), func() error {
 		if err := checkManifestIsNew(path); err != nil {
 			return err
 		}
-		return statefile.Write(path, data)
+		return statefile.Write(vfs.OS{}, path, data)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // readPendingFile returns the nonces that the only lease in directory lists.
@@ -37,7 +38,7 @@ func TestRowsAreSentAndStayListedWhileTheLeaseIsRewritten(t *testing.T) {
 		defer close(stop)
 		network.waitUntilUsed(1)
 		var listedCount int
-		assert.NoError(t, statefile.RunDirectoryLocked(ctx, directory, func() error {
+		assert.NoError(t, statefile.RunDirectoryLocked(ctx, vfs.OS{}, directory, func() error {
 			network.waitUntilUsed(600)
 			network.setStalled(true)
 			network.waitUntil(func() bool { return len(network.pool) >= 20 })

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // ReplaceFile replaces the file at path with the records that write writes, unless write or a
@@ -33,7 +34,7 @@ func ReplaceFileAfter(path string, write func(*csv.Writer) error, prepare func()
 	} else if err == nil {
 		mode = info.Mode().Perm()
 	}
-	return statefile.Replace(path, mode, func(file *os.File) error {
+	return statefile.Replace(vfs.OS{}, path, mode, func(file statefile.Output) error {
 		records := csv.NewWriter(bufio.NewWriterSize(file, 4*bufferSize))
 		if err := write(records); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // maxRetiredKeys bounds Record.RetiredKeys. The oldest is dropped.
@@ -40,6 +41,7 @@ type Record struct {
 
 // File is the stored Record of one node. It is safe for concurrent use within one process.
 type File struct {
+	files      vfs.FileSystem
 	path       string
 	writeMutex sync.Mutex
 	record     atomic.Pointer[Record]
@@ -47,8 +49,8 @@ type File struct {
 
 // Open reads the Record of a node. With an error it returns a usable File whose Record is empty.
 // Nodes of several networks may share markDirectory.
-func Open(markDirectory, nodeName string, genesisHash chain.Hash) (*File, error) {
-	file := &File{path: filepath.Join(markDirectory, fmt.Sprintf("%s-%.16s.json", nodeName, genesisHash))}
+func Open(files vfs.FileSystem, markDirectory, nodeName string, genesisHash chain.Hash) (*File, error) {
+	file := &File{files: files, path: filepath.Join(markDirectory, fmt.Sprintf("%s-%.16s.json", nodeName, genesisHash))}
 	record, err := statefile.ReadJSON[Record](file.path)
 	if err != nil {
 		record = Record{}
@@ -104,7 +106,7 @@ func (f *File) updateRecord(change func(*Record)) error {
 	if change(&record); reflect.DeepEqual(record, f.GetRecord()) {
 		return nil
 	}
-	if err := statefile.WriteJSON(f.path, record); err != nil {
+	if err := statefile.WriteJSON(f.files, f.path, record); err != nil {
 		return err
 	}
 	f.record.Store(&record)

@@ -3,11 +3,11 @@ package lineage
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const verdictFileName = "diverged"
@@ -46,11 +46,11 @@ func ReadVerdict(dataDirectory string) *Verdict {
 }
 
 // WriteVerdict durably stores verdict in dataDirectory.
-func WriteVerdict(dataDirectory string, verdict Verdict) error {
-	return statefile.WriteJSON(filepath.Join(dataDirectory, verdictFileName), verdict)
+func WriteVerdict(files vfs.FileSystem, dataDirectory string, verdict Verdict) error {
+	return statefile.WriteJSON(files, filepath.Join(dataDirectory, verdictFileName), verdict)
 }
 
 // RemoveVerdict deletes the Verdict of dataDirectory.
-func RemoveVerdict(dataDirectory string) error {
-	return os.RemoveAll(filepath.Join(dataDirectory, verdictFileName))
+func RemoveVerdict(files vfs.FileSystem, dataDirectory string) error {
+	return statefile.RemoveTree(files, filepath.Join(dataDirectory, verdictFileName))
 }

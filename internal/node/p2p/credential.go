@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -125,7 +126,7 @@ func (c *Credential) Encode() []byte { return append([]byte(nil), c.encoded...) 
 
 // Write atomically creates or replaces the file at path, with mode 0600.
 func (c *Credential) Write(path string) error {
-	if err := statefile.Write(path, c.encoded); err != nil {
+	if err := statefile.Write(vfs.OS{}, path, c.encoded); err != nil {
 		return fmt.Errorf("write credential %s: %w", path, err)
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/transport"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // maxReceiveInterval keeps the added delay below the round trip between sites.
@@ -38,6 +39,8 @@ type Config struct {
 	BootstrapAddresses []string
 	// PeerFile, if set, caches the address book across restarts.
 	PeerFile string
+	// Files writes PeerFile. The default is the operating system.
+	Files vfs.FileSystem
 	// GetRoster, if set, returns the current roster, or nil while the node is behind. It lets the
 	// address book drop departed validators early.
 	GetRoster func() *roster.Roster
@@ -134,6 +137,7 @@ func Listen(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Files = cmp.Or[vfs.FileSystem](config.Files, vfs.OS{})
 	config.Transport = cmp.Or[transport.Host](config.Transport, transport.OS{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.readWallClock == nil {

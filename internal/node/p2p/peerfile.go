@@ -111,5 +111,5 @@ func (n *Network) savePeerFile() error {
 	for _, listed := range n.listRecords() {
 		file.Peers = append(file.Peers, listed.record)
 	}
-	return statefile.WriteJSON(n.config.PeerFile, file)
+	return statefile.WriteJSON(n.config.Files, n.config.PeerFile, file)
 }

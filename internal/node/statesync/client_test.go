@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestBackfillFillsEveryGap(t *testing.T) {
@@ -141,7 +142,7 @@ func TestGenesisIsDownloadedOncePerDirectory(t *testing.T) {
 	var group sync.WaitGroup
 	for _, peer := range network.peers[1:] {
 		group.Go(func() {
-			if err := peer.client.EnsureGenesis(ctx, directory, genesis.Hash, func(error) {}); err != nil {
+			if err := peer.client.EnsureGenesis(ctx, vfs.OS{}, directory, genesis.Hash, func(error) {}); err != nil {
 				t.Error(err)
 			}
 		})

@@ -114,7 +114,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
 	peer.client = NewClient(peer, storage.History)
 	peer.pruner = NewPruner(peer.client, storage, func(_ context.Context, _ uint64, ranges []interval.Range) { n.discardRanges(ranges...) })
-	epochs, err := lineage.Open(n.t.TempDir(), peer.Name, chain.Hash{})
+	epochs, err := lineage.Open(vfs.OS{}, n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
 	ServeEpochs(peer, epochs, func(uint32) bool { return false })
 	peer.syncer = NewSyncer(peer.client, storage, epochs, testParameters, checkTestSnapshot, slog.New(slog.DiscardHandler))

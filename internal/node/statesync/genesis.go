@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -26,23 +26,23 @@ const (
 // EnsureGenesis returns once directory holds both genesis files. If one is missing, it downloads
 // the genesis with genesisHash from peers, retrying until ctx ends, and calls reportFailure after
 // each failed attempt. Of the processes that share directory, one downloads and the others wait.
-func (c *Client) EnsureGenesis(ctx context.Context, directory string, genesisHash chain.Hash, reportFailure func(error)) error {
+func (c *Client) EnsureGenesis(ctx context.Context, files vfs.FileSystem, directory string, genesisHash chain.Hash, reportFailure func(error)) error {
 	isComplete := func() bool {
 		return statefile.Exists(filepath.Join(directory, chain.GenesisFileName)) && statefile.Exists(filepath.Join(directory, chain.AccountsFileName))
 	}
 	if isComplete() {
 		return nil
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := files.MakeDirectory(directory); err != nil {
 		return err
 	}
 	// The lock is released between attempts, so that a node without reachable peers blocks no other.
 	for !isComplete() {
-		err := statefile.RunLocked(ctx, filepath.Join(directory, genesisLockName), func() error {
+		err := statefile.RunLocked(ctx, files, filepath.Join(directory, genesisLockName), func() error {
 			if isComplete() {
 				return nil
 			}
-			return c.downloadGenesis(ctx, directory, genesisHash)
+			return c.downloadGenesis(ctx, files, directory, genesisHash)
 		})
 		if err != nil {
 			reportFailure(err)
@@ -55,7 +55,7 @@ func (c *Client) EnsureGenesis(ctx context.Context, directory string, genesisHas
 }
 
 // downloadGenesis takes both files from the first peer that has them and admits this node.
-func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisHash chain.Hash) error {
+func (c *Client) downloadGenesis(ctx context.Context, files vfs.FileSystem, directory string, genesisHash chain.Hash) error {
 	var accounts chain.Accounts
 	peers := c.drawSample(0)
 	genesis, err := askAny(ctx, c, peers, rand.Int(), func(peer chain.ValidatorID) (*chain.Genesis, error) {
@@ -75,10 +75,10 @@ func (c *Client) downloadGenesis(ctx context.Context, directory string, genesisH
 	if err != nil {
 		return err
 	}
-	if err := statefile.Write(filepath.Join(directory, chain.AccountsFileName), accounts); err != nil {
+	if err := statefile.Write(files, filepath.Join(directory, chain.AccountsFileName), accounts); err != nil {
 		return err
 	}
-	return statefile.Write(filepath.Join(directory, chain.GenesisFileName), genesis.Bytes())
+	return statefile.Write(files, filepath.Join(directory, chain.GenesisFileName), genesis.Bytes())
 }
 
 // fetchAccounts asks fallbackPeers only if peer is slow or fails, so that a download usually holds one lease.

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // slowReplyTime is the time for 1 MiB at about 0.4 Mbit/s.
@@ -81,7 +82,7 @@ func TestGenesisDownloadLeavesASlowPeerOnlyForACorrectOne(t *testing.T) {
 				local.slowDownPeers(methodAccountsChunk, slow)
 				local.client.recordFailure(fast.ID)
 				startedAt := time.Now()
-				require.NoError(t, local.client.downloadGenesis(t.Context(), t.TempDir(), genesis.Hash))
+				require.NoError(t, local.client.downloadGenesis(t.Context(), vfs.OS{}, t.TempDir(), genesis.Hash))
 				require.Equal(t, isFastPeerCorrect, time.Since(startedAt) < slowReplyTime)
 			})
 		})

@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 func TestLoopbackNameIsReplacedOnlyForARemoteCaller(t *testing.T) {
@@ -19,7 +20,7 @@ func TestLoopbackNameIsReplacedOnlyForARemoteCaller(t *testing.T) {
 		{"localhost", "192.0.2.5", "192.0.2.5"}, {"localhost", "127.0.0.1", "localhost"}, {"198.51.100.1", "192.0.2.5", "198.51.100.1"},
 	} {
 		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP(test.localIP)})
-		require.Equal(t, test.expected, replaceLoopbackName(ctx, test.hostName), "%+v", test)
+		require.Equal(t, test.expected, replaceLoopbackName(ctx, transport.OS{}, test.hostName), "%+v", test)
 	}
 }
 
@@ -28,6 +29,6 @@ func TestAgentWithAnotherCredentialIsNamed(t *testing.T) {
 	server.TLS = p2p.NewCredential().ServerTLSConfig()
 	server.StartTLS()
 	defer server.Close()
-	_, err := NewClient(NewHTTPClient(p2p.NewCredential(), time.Minute), server.Listener.Addr().String(), chain.Hash{}).Describe(t.Context())
+	_, err := NewClient(NewHTTPClient(transport.OS{}, p2p.NewCredential(), time.Minute), server.Listener.Addr().String(), chain.Hash{}).Describe(t.Context())
 	require.ErrorContains(t, err, "another credential")
 }

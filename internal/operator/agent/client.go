@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 const (
@@ -48,9 +49,13 @@ func ParseAddress(text string) (string, error) {
 
 // NewHTTPClient returns a client that authenticates to agents with credential. connectTimeout limits
 // the TCP and the TLS handshake, so that a dead host fails long calls early too.
-func NewHTTPClient(credential *p2p.Credential, connectTimeout time.Duration) *http.Client {
+func NewHTTPClient(dialer httpclient.Dialer, credential *p2p.Credential, connectTimeout time.Duration) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			return dialer.DialContext(ctx, network, address)
+		},
 		TLSClientConfig:     credential.ClientTLSConfig(),
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: idleConnectionCount,

@@ -27,7 +27,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -39,6 +39,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 const (
@@ -98,7 +99,7 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 	var rootErr, credentialErr error
 	options.RootDirectory, rootErr = filepath.Abs(options.RootDirectory)
 	options.CredentialFile, credentialErr = filepath.Abs(options.CredentialFile)
-	executable, executableErr := os.Executable()
+	executable, executableErr := options.Environment.ApplyDefaults().GetExecutable()
 	if err := errors.Join(rootErr, credentialErr, executableErr); err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (s *Server) buildHandler() http.Handler {
 	})
 	handleCall(mux, callCopyFile, s.copyFile)
 	handleCall(mux, callCreateNodes, func(ctx context.Context, request host.CreateRequest) ([]host.NodeInfo, error) {
-		request.AdvertiseHost = replaceLoopbackName(ctx, request.AdvertiseHost)
+		request.AdvertiseHost = replaceLoopbackName(ctx, s.local.Environment.Transport, request.AdvertiseHost)
 		return s.local.CreateNodes(ctx, request)
 	})
 	handleCall(mux, callRemoveRelease, func(ctx context.Context, name string) (struct{}, error) {
@@ -159,7 +160,7 @@ func (s *Server) buildHandler() http.Handler {
 			return nil, fmt.Errorf("action %q has no names: list the nodes that it applies to", request.Action)
 		}
 		s.logger.Info("apply action", "action", request.Action, "nodes", request.Names)
-		request.AdvertiseHost = replaceLoopbackName(ctx, request.AdvertiseHost)
+		request.AdvertiseHost = replaceLoopbackName(ctx, s.local.Environment.Transport, request.AdvertiseHost)
 		return s.local.ApplyAction(ctx, request)
 	})
 	handleCall(mux, callGetStatus, s.local.GetStatus)
@@ -203,15 +204,15 @@ func (s *Server) buildHandler() http.Handler {
 // replaceLoopbackName returns hostName, unless this machine resolves it to loopback addresses only
 // although the call came in on another. It then returns that address. Debian maps a machine's own
 // name to 127.0.1.1, where no peer can reach it.
-func replaceLoopbackName(ctx context.Context, hostName string) string {
+func replaceLoopbackName(ctx context.Context, resolver transport.Host, hostName string) string {
 	local, _ := ctx.Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	if hostName == "" || local == nil || local.IP.IsLoopback() {
 		return hostName
 	}
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	addresses, err := net.DefaultResolver.LookupIP(ctx, "ip", hostName)
-	if err != nil || slices.ContainsFunc(addresses, func(address net.IP) bool { return !address.IsLoopback() }) {
+	addresses, err := resolver.LookupIP(ctx, hostName)
+	if err != nil || slices.ContainsFunc(addresses, func(address netip.Addr) bool { return !address.IsLoopback() }) {
 		return hostName
 	}
 	return local.IP.String()
@@ -244,7 +245,7 @@ func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, e
 	if err != nil {
 		return struct{}{}, err
 	}
-	httpClient := NewHTTPClient(s.credential, handshakeTimeout)
+	httpClient := NewHTTPClient(s.local.Environment.Transport, s.credential, handshakeTimeout)
 	defer httpClient.CloseIdleConnections()
 	contents, err := NewClient(httpClient, address, chain.Hash{}).ReadFile(ctx, request.File)
 	if err != nil {

@@ -61,7 +61,7 @@ func Restore(ctx context.Context, network *cluster.Network, bucket *objectstore.
 		return nil, err
 	}
 	for path, data := range files {
-		if err := statefile.Write(path, data); err != nil {
+		if err := statefile.Write(network.Environment.Files, path, data); err != nil {
 			return nil, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -67,7 +68,7 @@ func TestUpArchivesOnlyProvenBlocksOfADrainedNode(t *testing.T) {
 			statuses := getStatuses(t, network)
 			storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 1, Last: test.lastHeight}, chain.Header{})
 			storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 50, Last: 60}, test.fork)
-			require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
+			require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
 			runUp(t, network)
 			stored, err := history.ListStoredRanges(statuses[0].DataDirectory)
 			require.NoError(t, err)
@@ -81,7 +82,7 @@ func TestUpArchivesOnlyProvenBlocksOfADrainedNode(t *testing.T) {
 func readRecordedEpoch(t *testing.T, network *Network, name string) uint32 {
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
-	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(network.local.GetGenesisDirectory(), name), name, genesis.Hash)
+	epochs, err := lineage.Open(vfs.OS{}, nodeconfig.FormatMarkDirectory(network.local.GetGenesisDirectory(), name), name, genesis.Hash)
 	require.NoError(t, err)
 	return epochs.GetRecord().Epoch
 }

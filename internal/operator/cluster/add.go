@@ -10,8 +10,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/storage/snapshot"
 )
@@ -170,7 +170,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveye
 	if err != nil {
 		return nil, err
 	}
-	owner := process.IdentifySelf()
+	owner := n.Environment.IdentifySelf()
 	isUnusable := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
 		if status.State == inventory.Creating { // It can move to another host of its site.
 			return !slices.ContainsFunc(locations, func(candidate location) bool { return candidate.site == status.Site })
@@ -182,7 +182,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveye
 			entry := &current.Nodes[index]
 			isMatch := (entry.State == inventory.Creating || entry.State == inventory.Active) && entry.Archive == options.Archive &&
 				entry.FirstRelease == options.Release && cmp.Or(options.Site, entry.Site) == entry.Site
-			if len(names) < options.Count && isMatch && entry.isOrphaned() && !isUnusable[entry.Name] {
+			if len(names) < options.Count && isMatch && entry.isOrphaned(n.Environment) && !isUnusable[entry.Name] {
 				entry.Owner, names = owner, append(names, entry.Name)
 			}
 		}

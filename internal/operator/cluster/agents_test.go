@@ -23,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/transport"
 )
 
 var getGenesisHashTask = host.Task[struct{}, chain.Hash]{
@@ -192,7 +193,7 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	if _, err := agent.NewClient(agent.NewHTTPClient(p2p.NewCredential(), connectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
+	if _, err := agent.NewClient(agent.NewHTTPClient(transport.OS{}, p2p.NewCredential(), connectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
 		t.Error("a client with another credential was served")
 	}
 	otherNetwork, err := hostGroup{network: network, genesisHash: chain.Hash{1}}.connectHost(started.address)

@@ -11,7 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // maxRetryDelay bounds the random delay after which two operators who saw each other try again.
@@ -41,7 +41,7 @@ func (n *Network) withdrawAnnouncement(ctx context.Context, current *state, entr
 func (n *Network) withdrawOrphanedAnnouncements(ctx context.Context) {
 	if current, err := n.readState(); err == nil {
 		for _, entry := range current.Announcements {
-			if entry.Owner.GetState() == process.Exited {
+			if n.Environment.GetState(entry.Owner) == process.Exited {
 				n.withdrawAnnouncement(ctx, current, entry)
 			}
 		}
@@ -63,7 +63,7 @@ func (n *Network) runAnnounced(ctx context.Context, nodes []NodeStatus, check fu
 	var preconditions host.Preconditions
 	if len(current.Hosts) > 0 {
 		preconditions.AnnouncementID = 1 + rand.Uint64N(maxCutID)
-		entry := announcementEntry{ID: preconditions.AnnouncementID, Owner: process.IdentifySelf()}
+		entry := announcementEntry{ID: preconditions.AnnouncementID, Owner: n.Environment.IdentifySelf()}
 		for _, status := range nodes {
 			if status.Unmanaged || !isUncontrolled(status) {
 				entry.Nodes = append(entry.Nodes, status.Node)

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // startWithDeadArchive returns four mocks. The host of the archive node n0, which has no other node, is silent.
@@ -20,7 +21,7 @@ func startWithDeadArchive(t *testing.T) (network *Network, dead, kept *testAgent
 	startOnAgents(t, network, 2, dead, kept)
 	dead.stop()
 	set := client.ArchiveSet{Members: []client.Archive{{Name: "n0", Instance: "dead"}}}
-	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", hosttest.ArchiveSetFileName), set))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(kept.options.RootDirectory, "nodes", hosttest.ArchiveSetFileName), set))
 	_, err := network.Add(t.Context(), AddOptions{Count: 2})
 	require.NoError(t, err)
 	return network, dead, kept
@@ -40,7 +41,7 @@ func TestDrainHandsOverTheRoleOfAnUnlistedArchive(t *testing.T) {
 	_, err := attached.Drain(t.Context(), selectNames("n0"))
 	require.ErrorIs(t, err, inventory.ErrHistory)
 	require.Equal(t, []string{"n0"}, listArchiveSet(t, attached))
-	require.NoError(t, statefile.WriteJSON(filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.FullHistoryFileName), true))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(kept.options.RootDirectory, "nodes", "n1", "data", hosttest.FullHistoryFileName), true))
 	names, err := attached.Drain(t.Context(), selectNames("n0"))
 	requireNames(t, names, err, "n0")
 	require.Equal(t, []string{"n1"}, listArchiveSet(t, attached))

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -41,10 +42,10 @@ func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network 
 	for _, name := range []string{"n0", "n1"} {
 		appendHistory(t, getDataDirectory(name), 1, interval.Range{First: 1, Last: 20})
 		status := []byte(`{"history_ranges": [{"first": 1, "last": 20}]}`)
-		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.StatusFileName), status))
+		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(getDataDirectory(name), hosttest.StatusFileName), status))
 	}
 	for _, name := range []string{"n2", "n3", "n4", "n5"} { // A successor of n0 does not get the block.
-		require.NoError(t, statefile.Write(filepath.Join(getDataDirectory(name), hosttest.NoBackfillFileName), nil))
+		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(getDataDirectory(name), hosttest.NoBackfillFileName), nil))
 	}
 	header, err := store.ReadAcceptedHeader(getDataDirectory("n1"), damagedArchiveHeight)
 	require.NoError(t, err)
@@ -76,7 +77,7 @@ func TestResyncDetectsDamageAtTheEndOfTheOtherHistory(t *testing.T) {
 	t.Parallel()
 	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
 	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
-	require.NoError(t, statefile.RemoveMatching(filepath.Join(damagedDirectory, "history"), `[0-9].*`))
+	require.NoError(t, statefile.RemoveMatching(vfs.OS{}, filepath.Join(damagedDirectory, "history"), `[0-9].*`))
 	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
 	_, err := network.Restart(t.Context(), options)
 	require.ErrorIs(t, err, errDamagedCopy)
@@ -108,7 +109,7 @@ func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 	requireNames(t, names, err, "n0")
 	_, headID, err := history.ReadHead(intactDirectory, 20)
 	require.NoError(t, err)
-	require.NoError(t, statefile.WriteJSON(filepath.Join(intactDirectory, "../../n1/data", hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(intactDirectory, "../../n1/data", hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
 	network.progressTimeout = time.Millisecond // The successor's backfill never ends.
 	require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), names), inventory.ErrHistory.Error())
 	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)

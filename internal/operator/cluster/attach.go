@@ -48,8 +48,8 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 		if err := n.checkAccountSeed(); err != nil {
 			return err
 		}
-		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
-			return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
+		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.Environment.Files, n.getPath(stateLockName), func() error {
+			return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
 		}))
 	})
 }
@@ -75,7 +75,7 @@ func (n *Network) restoreLostState(ctx context.Context) error {
 			return err
 		}
 		current.Hosts = nil
-		return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
+		return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
 	})
 }
 
@@ -225,7 +225,7 @@ func (n *Network) downloadGenesisFromHost(ctx context.Context, group hostGroup, 
 		if err != nil {
 			return fmt.Errorf("download %s from %s: %w", name, address, err)
 		}
-		return errors.Join(host.WriteVerified(n.getPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
+		return errors.Join(host.WriteVerified(n.Environment.Files, n.getPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
 	}
 	if err := downloadFile(host.File{Kind: host.GenesisFile, Hash: group.genesisHash}, chain.GenesisFileName); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestAttachSkipsAHostOfAnEarlierNetwork(t *testing.T) {
@@ -37,7 +38,7 @@ func TestAttachSkipsAHostWithDamagedAccounts(t *testing.T) {
 	path := filepath.Join(damaged.options.RootDirectory, host.GenesisDirectoryName, chain.AccountsFileName)
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NoError(t, statefile.Write(path, make([]byte, len(expected))))
+	require.NoError(t, statefile.Write(vfs.OS{}, path, make([]byte, len(expected))))
 	accounts, err := os.ReadFile(attachNetwork(t, network).getPath(host.GenesisDirectoryName, chain.AccountsFileName))
 	require.NoError(t, err)
 	require.Equal(t, expected, accounts)

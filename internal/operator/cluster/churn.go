@@ -167,7 +167,7 @@ func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
 		return nil, err
 	}
 	// The actions use their own handle, whose progress is discarded.
-	quietNetwork, err := New(n.directory)
+	quietNetwork, err := NewInEnvironment(n.Environment, n.directory)
 	if err != nil {
 		return nil, err
 	}

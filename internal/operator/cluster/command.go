@@ -5,11 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/clock"
 )
@@ -27,7 +25,7 @@ var ErrNetworkStopped = host.ErrNetworkStopped
 type commandKey struct{}
 
 func (n *Network) getReservations() reservation.File {
-	return reservation.File{Path: n.getPath(reservationsFileName)}
+	return reservation.File{Path: n.getPath(reservationsFileName), Environment: n.Environment}
 }
 
 // beginCommand registers an operation that changes nodes, and returns the context in which it runs.
@@ -52,7 +50,7 @@ func (n *Network) registerCommand(ctx context.Context, admit func(*reservation.T
 	if err := n.CheckExists(); err != nil {
 		return ctx, nil, err
 	}
-	self := &reservation.Command{ID: 1 + rand.Uint64N(maxCutID), Process: process.IdentifySelf(), Description: n.describeCommand()}
+	self := &reservation.Command{ID: 1 + rand.Uint64N(maxCutID), Process: n.Environment.IdentifySelf(), Description: n.describeCommand()}
 	err = n.getReservations().Update(func(table *reservation.Table) error {
 		err := admit(table, self)
 		table.Commands = append(table.Commands, self)
@@ -69,7 +67,7 @@ func (n *Network) registerCommand(ctx context.Context, admit func(*reservation.T
 }
 
 func (n *Network) describeCommand() string {
-	return fmt.Sprintf("'snownet %s' (%s, process %d)", n.Origin.Command, cmp.Or(n.Origin.User, "unknown user"), os.Getpid())
+	return fmt.Sprintf("'snownet %s' (%s, process %d)", n.Origin.Command, cmp.Or(n.Origin.User, "unknown user"), n.Environment.IdentifySelf().PID)
 }
 
 // findSelf returns the command of ctx, or nil if ctx has none. It fails if Down has canceled the command.

@@ -46,7 +46,7 @@ func readIntactHead(ctx context.Context, target host.Host, name string, maxHeigh
 
 func newGapTask[Argument, Response any](name string, run func(*history.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
 	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
-		options := store.Options{Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
+		options := store.Options{Files: local.Environment.Files, Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
 		err = local.RunWhileStopped(ctx, request.Name, func(dataDirectory string) error {
 			return store.Use(dataDirectory, options, func(opened *store.Store) (err error) {
 				response, err = run(opened.History, request.Argument)

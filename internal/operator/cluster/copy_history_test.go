@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -51,7 +52,7 @@ func TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds(t *testing.T) {
 			runUp(t, network)
 			// A mock that does not backfill reports the heights from 50 on.
 			dataDirectory := storeHistory(t, spare, 1, interval.Range{First: 50, Last: 60})
-			require.NoError(t, statefile.Write(filepath.Join(dataDirectory, hosttest.NoBackfillFileName), nil))
+			require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(dataDirectory, hosttest.NoBackfillFileName), nil))
 			storeHistory(t, repaired, map[bool]chain.ValidatorID{false: 1, true: 2}[isForked], interval.Range{First: 1, Last: 55})
 			previousPID := getStatuses(t, network)[0].PID
 

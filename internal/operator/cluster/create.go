@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -80,10 +79,10 @@ func (n *Network) ensureNetwork(ctx context.Context, options UpOptions, register
 }
 
 func (n *Network) runCreationLocked(ctx context.Context, run func() error) error {
-	if err := os.MkdirAll(n.directory, 0o700); err != nil {
+	if err := n.Environment.Files.MakeDirectory(n.directory); err != nil {
 		return err
 	}
-	return statefile.RunLocked(ctx, n.getPath(creationLockName), run)
+	return statefile.RunLocked(ctx, n.Environment.Files, n.getPath(creationLockName), run)
 }
 
 // createNetwork commits the network by writing its state. Until then, a second attempt starts afresh.
@@ -125,7 +124,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions, register
 	if err := n.writeOperatorFile(options.HostAddresses); err != nil {
 		return err
 	}
-	if err := statefile.WriteJSONReserved(n.getPath(stateFileName), current); err != nil {
+	if err := statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current); err != nil {
 		return err
 	}
 	return errors.Join(registerCommand(), n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
@@ -156,7 +155,7 @@ func (n *Network) prepareDirectory(options UpOptions) error {
 	if err != nil {
 		return err
 	}
-	executable, err := os.Executable()
+	executable, err := n.Environment.GetExecutable()
 	if err != nil {
 		return err
 	}
@@ -221,8 +220,8 @@ func (n *Network) writeGenesis(current *state, options UpOptions) error {
 func (n *Network) writeGenesisFiles(current *state, genesis *chain.Genesis, accounts chain.Accounts) error {
 	current.GenesisHash = genesis.Hash
 	return errors.Join(
-		statefile.Write(n.getPath(host.GenesisDirectoryName, chain.AccountsFileName), accounts),
-		statefile.Write(n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
+		statefile.Write(n.Environment.Files, n.getPath(host.GenesisDirectoryName, chain.AccountsFileName), accounts),
+		statefile.Write(n.Environment.Files, n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
 }
 
 // resumeCreation provisions the genesis validators that an interrupted Create left without files.

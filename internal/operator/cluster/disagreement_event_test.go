@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestRollbackLogsTheDisagreementOnce(t *testing.T) {
@@ -34,7 +35,7 @@ func TestRollbackLogsADisagreementThatNoNodeReportsYet(t *testing.T) {
 	require.NoError(t, err)
 	proposals := []client.InvalidProposal{{Proposer: "n0", Height: 101, TimeUnixMs: time.Now().UnixMilli()}}
 	for _, status := range filterSlice(getStatuses(t, network), runsCandidate) {
-		require.NoError(t, statefile.WriteJSON(filepath.Join(status.DataDirectory, hosttest.InvalidProposalsFileName), proposals))
+		require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(status.DataDirectory, hosttest.InvalidProposalsFileName), proposals))
 	}
 	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: host.DefaultRelease, Force: true, BatchSize: 2})
 	require.NoError(t, err)

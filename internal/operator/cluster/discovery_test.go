@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
@@ -49,7 +50,7 @@ func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 	}
 	server.TLS = credential.ServerTLSConfig()
 	server.StartTLS()
-	require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), current))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), current))
 
 	var observed observation
 	for _, probeTimeout := range []time.Duration{0, time.Minute} {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -161,16 +160,16 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 			names = append(names, CredentialFileName)
 			err = n.local.RemoveReleases()
 		}
-		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.getPath(LeaseDirectoryName), leaseEntryPattern),
-			statefile.RemoveMatchingOrUnlink(n.getPath(ManifestDirectoryName), manifestEntryPattern))
+		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.Environment.Files, n.getPath(LeaseDirectoryName), leaseEntryPattern),
+			statefile.RemoveMatchingOrUnlink(n.Environment.Files, n.getPath(ManifestDirectoryName), manifestEntryPattern))
 		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
-			err = errors.Join(err, os.RemoveAll(n.getPath(name)))
+			err = errors.Join(err, statefile.RemoveTree(n.Environment.Files, n.getPath(name)))
 		}
 		return err
 	})
 	if err == nil {
 		// This fails, as intended, if the directory holds other files.
-		_ = os.Remove(n.directory)
+		_ = n.Environment.Files.Remove(n.directory)
 	}
 	return err
 }

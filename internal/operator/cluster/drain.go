@@ -16,9 +16,9 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // Drain makes the selected nodes finish their transfers, leave the roster and exit, and returns
@@ -106,7 +106,7 @@ func (n *Network) drainReservedNodes(ctx context.Context, names []string) error 
 	var unfinished []NodeStatus
 	err := n.updateNodes(ctx, names, func(entry *nodeEntry) {
 		if entry.State != inventory.Drained {
-			entry.State, entry.Owner = inventory.Draining, process.IdentifySelf()
+			entry.State, entry.Owner = inventory.Draining, n.Environment.IdentifySelf()
 			unfinished = append(unfinished, NodeStatus{Node: entry.Node})
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -34,7 +35,7 @@ func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
 	t.Parallel()
 	network, statuses := createGapAboveDrainedArchive(t)
 	statusPath := filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName)
-	require.NoError(t, statefile.Write(statusPath, []byte(`{"health": "catching_up"}`)))
+	require.NoError(t, statefile.Write(vfs.OS{}, statusPath, []byte(`{"health": "catching_up"}`)))
 	network.ReportProgress = func(string, ...any) { _ = os.Remove(statusPath) }
 	holders, err := network.listDrainedHolders(t.Context(), getStatuses(t, network))
 	require.NoError(t, err)
@@ -54,7 +55,7 @@ func TestDownEndsTheCopyFromADrainedNode(t *testing.T) {
 	network.ReportProgress = func(format string, _ ...any) {
 		if strings.HasPrefix(format, "restarting") {
 			lockHolder.Go(func() {
-				_ = statefile.RunDirectoryLocked(ctx, filepath.Dir(statuses[0].DataDirectory), func() error {
+				_ = statefile.RunDirectoryLocked(ctx, vfs.OS{}, filepath.Dir(statuses[0].DataDirectory), func() error {
 					close(isLocked)
 					<-ctx.Done()
 					return nil
@@ -84,7 +85,7 @@ func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
 	statuses := getStatuses(t, network)
 	storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 55}, chain.Header{})
 	storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 50, Last: 60}, chain.Header{})
-	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
 	return network, statuses
 }
 
@@ -122,7 +123,7 @@ func TestDrainedChainAboveTheHeadIsNotDeleted(t *testing.T) {
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
 	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 50, Last: 60})
-	require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
 	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n1"}), inventory.ErrFork)
 	require.DirExists(t, statuses[1].DataDirectory)
 }
@@ -142,7 +143,7 @@ func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
 			if isObserved {
 				getStatuses(t, network)
 			} else {
-				require.NoError(t, statefile.WriteJSON(filepath.Join(peerDirectory, hosttest.StatusFileName), map[string]client.ArchiveSet{"archive_set": {Members: []client.Archive{{Name: "n1"}}}}))
+				require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(peerDirectory, hosttest.StatusFileName), map[string]client.ArchiveSet{"archive_set": {Members: []client.Archive{{Name: "n1"}}}}))
 			}
 			silent.stop()
 			current, err := network.GetInventory(t.Context())
@@ -163,14 +164,14 @@ func TestUpArchivesTheBlocksOfARestoredDrainedNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsPresent))
 
-	require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
 	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), inventory.ErrFork)
 }
 
 func TestUnforcedDiscardRefusesTheBlocksOfADrainedNode(t *testing.T) {
 	t.Parallel()
 	network, _ := createGapAboveDrainedArchive(t)
-	require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
 	err := network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 1}}, false)
 	require.ErrorIs(t, err, inventory.ErrMayBeHeld)
 	require.ErrorContains(t, err, "the disk of the drained node n0")
@@ -185,8 +186,8 @@ func TestUnreportedBlocksAreDeletedOnlyAfterTheirDiscard(t *testing.T) {
 		require.NoError(t, err)
 		statuses := getStatuses(t, network)
 		storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 9}, chain.Header{})
-		require.NoError(t, statefile.Write(filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
-		require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{IsDisabled: archiveCount == 0}))
+		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
+		require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{IsDisabled: archiveCount == 0}))
 		network.progressTimeout = time.Second
 		require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), "heights 1-9 of n0")
 		require.NoError(t, network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 9}}, true))

@@ -12,7 +12,7 @@ import (
 )
 
 // GetEventLog returns the log of the faults and membership changes that commands have caused.
-func (n *Network) GetEventLog() events.Log { return events.NewLog(n.directory) }
+func (n *Network) GetEventLog() events.Log { return events.NewLog(n.Environment.Files, n.directory) }
 
 // RecordEvent appends event to the log, with n.Origin. An event that affects no node is dropped,
 // unless it is an events.Command.

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -37,7 +38,7 @@ func cancelOnWait(t *testing.T, network *Network) context.Context {
 func writeFirstSegment(t *testing.T, node NodeStatus) string {
 	t.Helper()
 	path := filepath.Join(node.DataDirectory, "history", "0000000000000001.ascending.sealed")
-	require.NoError(t, statefile.Write(path, []byte("blocks")))
+	require.NoError(t, statefile.Write(vfs.OS{}, path, []byte("blocks")))
 	return path
 }
 
@@ -120,7 +121,7 @@ func TestHostRemovalKeepsADrainedNodeWithTheOnlyCopy(t *testing.T) {
 	appendHistory(t, statuses[0].DataDirectory, 1, interval.Range{First: 1, Last: 1})
 	_, headID, err := history.ReadHead(statuses[0].DataDirectory, 1)
 	require.NoError(t, err)
-	require.NoError(t, statefile.WriteJSON(filepath.Join(statuses[1].DataDirectory, hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
 	paths, err := filepath.Glob(filepath.Join(statuses[0].DataDirectory, "history", "*1.ascending.*"))
 	require.NoError(t, err)
 	path := paths[0]

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func swapAddresses(t *testing.T, first, second *testAgent) {
@@ -116,7 +117,7 @@ func TestUpRestartsANodeThatKnowsNoPeerAddress(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	before := getStatuses(t, network)
-	require.NoError(t, statefile.WriteJSON(filepath.Join(before[1].DataDirectory, hosttest.IsolatedFileName), before[1].PID))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(before[1].DataDirectory, hosttest.IsolatedFileName), before[1].PID))
 	runUp(t, network)
 	require.Equal(t, before[0].PID, getStatuses(t, network)[0].PID)
 }

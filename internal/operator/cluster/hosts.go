@@ -69,7 +69,7 @@ func (g hostGroup) connectAgent(address string) (*agent.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		n.agentClient = agent.NewHTTPClient(credential, connectTimeout+g.extraTimeout)
+		n.agentClient = agent.NewHTTPClient(n.Environment.Transport, credential, connectTimeout+g.extraTimeout)
 	}
 	target := agent.NewClient(n.agentClient, address, g.genesisHash)
 	if index := slices.IndexFunc(g.records, func(record inventory.HostRecord) bool { return record.Address == address }); index >= 0 {

@@ -12,11 +12,11 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 func identifyExitedProcess() process.Identity {
-	exited := process.IdentifySelf()
+	exited := process.OS{}.IdentifySelf()
 	exited.StartTime += "0"
 	return exited
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // errNeedsStages means that findFirstLeaver found a node during a joint hand-over. The leavers are no longer reserved.

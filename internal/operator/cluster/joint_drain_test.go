@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
@@ -26,7 +27,7 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(holder.DataDirectory, hosttest.FullHistoryFileName), nil, 0o600))
 			}
 			stallArchive := func() {
-				require.NoError(t, statefile.Write(filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"health": "stalled", "accepted_height": 1}`)))
+				require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"health": "stalled", "accepted_height": 1}`)))
 			}
 			switch reportProgress := network.ReportProgress; outage {
 			case "killed":
@@ -47,7 +48,7 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 			require.NotContains(t, copying, "n3", "mocks copy no block, so the last holder must stay")
 
 			network.ReportProgress = t.Logf
-			require.NoError(t, statefile.Write(filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName), nil))
+			require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName), nil))
 			requireDrained(t, network, "n1", "n2", "n3")
 		})
 	}
@@ -64,7 +65,7 @@ func TestOneDrainOfAllHoldersFinishesInAnArchiveOutage(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 7, ArchiveCount: new(1)})
 	statuses := getStatuses(t, network)
 	for _, holder := range statuses[1:4] {
-		require.NoError(t, statefile.Write(filepath.Join(holder.DataDirectory, hosttest.FullHistoryFileName), nil))
+		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(holder.DataDirectory, hosttest.FullHistoryFileName), nil))
 	}
 	// The link dangles until n1 is told to leave, which is when a real node has its blocks copied.
 	require.NoError(t, os.Symlink(network.getPath("nodes", "n1", nodeconfig.DrainedFileName), filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName)))

@@ -8,6 +8,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestOnlyAMissingOrUncheckedRuleVersionStopsAnUpgrade(t *testing.T) {
@@ -24,7 +25,7 @@ func TestStateOfVersion1KeepsItsReservedEpoch(t *testing.T) {
 		network, err := New(t.TempDir())
 		require.NoError(t, err)
 		path := network.getPath(stateFileName)
-		require.NoError(t, statefile.Write(path, []byte(`{"version": 1, "settings": {"announced_epoch": 1}, `+fields+`}`)))
+		require.NoError(t, statefile.Write(vfs.OS{}, path, []byte(`{"version": 1, "settings": {"announced_epoch": 1}, `+fields+`}`)))
 		require.NoError(t, network.updateState(t.Context(), func(*state) error { return nil }))
 		stored, err := statefile.ReadJSON[map[string]json.RawMessage](path)
 		require.NoError(t, err)

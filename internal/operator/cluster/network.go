@@ -30,6 +30,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 const (
@@ -65,6 +66,8 @@ type Network struct {
 
 	// Origin is recorded with every event.
 	Origin events.Origin
+	// Environment is the machine on which the operations run. It must not be changed.
+	Environment process.Environment
 
 	directory string
 
@@ -88,13 +91,19 @@ type Network struct {
 
 // New returns a handle on directory, which need not hold a network yet.
 func New(directory string) (*Network, error) {
+	return NewInEnvironment(process.Environment{}, directory)
+}
+
+// NewInEnvironment is New on another machine than the operating system's.
+func NewInEnvironment(environment process.Environment, directory string) (*Network, error) {
 	absolute, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName)})
+	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName), Environment: environment})
 	return &Network{
-		directory: absolute, local: local, nodeClient: inventory.NewHTTPClient(1), progressTimeout: defaultProgressTimeout, repairInterval: defaultRepairInterval,
+		Environment: local.Environment, directory: absolute, local: local, nodeClient: inventory.NewHTTPClient(local.Environment.Transport, 1),
+		progressTimeout: defaultProgressTimeout, repairInterval: defaultRepairInterval,
 		ReportProgress: func(string, ...any) {},
 	}, nil
 }
@@ -113,6 +122,9 @@ func (n *Network) CheckExists() error {
 	_, err := n.readState()
 	return err
 }
+
+// GetEnvironment returns n.Environment.
+func (n *Network) GetEnvironment() process.Environment { return n.Environment }
 
 // GetDirectory returns the absolute path of the network's directory.
 func (n *Network) GetDirectory() string { return n.directory }

@@ -15,7 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // statusLimits bounds one collection of statuses. A timeout of 0 skips its step.
@@ -134,7 +134,7 @@ func (n *Network) queryNodes(ctx context.Context, names []string, limits statusL
 		n.ReportProgress("record the nodes that another operator has added: %v", err)
 	}
 	entries = sortEntries(slices.Concat(entries, unlisted))
-	observed.Nodes, observed.isMember = mergeHostReports(entries, reports, failures), isMember
+	observed.Nodes, observed.isMember = mergeHostReports(n.Environment, entries, reports, failures), isMember
 	markKnownArchives(observed.Nodes)
 	current.Settings.addReplacedInstances(observed.Nodes)
 	observed.unlistedCopies = findUnlistedCopies(entries, reports)
@@ -176,9 +176,9 @@ func (n *Network) groupValidatorHosts(current *state, limits statusLimits) (grou
 
 func describeSilence(err error) string { return "the host does not answer: " + err.Error() }
 
-func mergeHostReports(entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
+func mergeHostReports(environment process.Environment, entries []nodeEntry, reports map[string][]host.NodeStatus, failures map[string]error) []NodeStatus {
 	return mapSlice(entries, func(entry nodeEntry) NodeStatus {
-		status := NodeStatus{Node: entry.Node, Owned: entry.Owner.GetState() != process.Exited, Orphaned: entry.isOrphaned()}
+		status := NodeStatus{Node: entry.Node, Owned: !environment.HasExited(entry.Owner), Orphaned: entry.isOrphaned(environment)}
 		status.Health = inventory.HealthStopped
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // startWithEvictedNodes returns a roster of three mocks, and six evicted ones that have evictedRelease.
@@ -37,7 +38,7 @@ func TestEvictedNodesGiveNoReleaseAQuorum(t *testing.T) {
 	require.Equal(t, host.DefaultRelease, statuses[9].Release)
 
 	proposals := []client.InvalidProposal{{Proposer: "n1", Height: 7, TimeUnixMs: statuses[1].Detail.StartedAtUnixMs}}
-	require.NoError(t, statefile.WriteJSON(filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals))
 	_, err = network.Add(t.Context(), AddOptions{Release: "candidate"})
 	require.ErrorIs(t, err, ErrInvalidProposal)
 }

@@ -36,7 +36,7 @@ func (n *Network) AddRelease(ctx context.Context, name, binaryPath string) error
 	if err != nil {
 		return err
 	}
-	if _, err := host.ReadProgramVersion(ctx, binaryPath); err != nil {
+	if _, err := host.ReadProgramVersion(ctx, n.Environment, binaryPath); err != nil {
 		return OptionError{err}
 	}
 	return n.local.AddRelease(name, binaryPath)

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestRepairedMachineLeavesItsNodesToASilentSpare(t *testing.T) {
@@ -45,7 +46,7 @@ func TestUnforcedHostRemovalKeepsADivergedChain(t *testing.T) {
 	first, removed := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 3, first, removed)
 	dataDirectory := getStatuses(t, network)[1].DataDirectory
-	require.NoError(t, lineage.WriteVerdict(dataDirectory, lineage.Verdict{Epoch: 1}))
+	require.NoError(t, lineage.WriteVerdict(vfs.OS{}, dataDirectory, lineage.Verdict{Epoch: 1}))
 	_, err := network.RemoveHosts(t.Context(), []string{removed.address}, false)
 	require.ErrorContains(t, err, inventory.ErrFork.Error())
 	require.NotNil(t, lineage.ReadVerdict(dataDirectory))

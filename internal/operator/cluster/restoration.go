@@ -111,12 +111,12 @@ func (n *Network) checkChainIsInstalled() error {
 // RecordChainInstalled lets the nodes of restoration start.
 func (n *Network) RecordChainInstalled(restoration Restoration) error {
 	restoration.IsInstalled = true
-	return statefile.WriteJSON(n.getRestorationPath(), restoration)
+	return statefile.WriteJSON(n.Environment.Files, n.getRestorationPath(), restoration)
 }
 
 // EndRestoration makes a later restore refuse the directory, instead of starting its nodes.
 func (n *Network) EndRestoration() error {
-	if err := vfs.RemoveDurably(vfs.OS{}, n.getRestorationPath()); !errors.Is(err, fs.ErrNotExist) {
+	if err := vfs.RemoveDurably(n.Environment.Files, n.getRestorationPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -127,5 +127,5 @@ func (n *Network) writeOriginGenesis(current *state, origin *Origin, validators 
 	return errors.Join(
 		origin.AccountSeed.Replace(n.getPath(accountSeedFileName)), // No network has used the seed from Init.
 		n.writeGenesisFiles(current, origin.Genesis, origin.Accounts),
-		statefile.WriteJSON(n.getRestorationPath(), Restoration{Backup: origin.Backup, Epoch: origin.Epoch, TimeUnixMs: time.Now().UnixMilli(), Validators: validators}))
+		statefile.WriteJSON(n.Environment.Files, n.getRestorationPath(), Restoration{Backup: origin.Backup, Epoch: origin.Epoch, TimeUnixMs: time.Now().UnixMilli(), Validators: validators}))
 }

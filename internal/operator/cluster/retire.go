@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // errHostIsOccupied means that a concurrent Add has put a node on a host that is being removed.
@@ -82,7 +82,7 @@ func (n *Network) RemoveHosts(ctx context.Context, references []string, force bo
 		}
 		removed.Nodes = appendAllUnique(removed.Nodes, names)
 		if current, err = n.readState(); err == nil && !force && slices.ContainsFunc(current.Nodes, func(entry nodeEntry) bool {
-			return isOnHosts(entry) && (entry.IsPresent() || entry.Owner.GetState() != process.Exited)
+			return isOnHosts(entry) && (entry.IsPresent() || n.Environment.GetState(entry.Owner) != process.Exited)
 		}) {
 			err = errHostIsOccupied
 		}

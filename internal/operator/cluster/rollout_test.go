@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -25,7 +26,7 @@ func startHaltingNetwork(t *testing.T, isReported bool, earlierRollouts ...strin
 		_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: release})
 		require.NoError(t, err)
 	}
-	require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.HaltFileName), hosttest.Halt{Height: 100, IsReported: isReported}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.HaltFileName), hosttest.Halt{Height: 100, IsReported: isReported}))
 	return network
 }
 
@@ -95,13 +96,13 @@ func TestRolloutStopsForACanaryThatProposedAnInvalidBlock(t *testing.T) {
 	}
 	path := filepath.Join(getStatuses(t, network)[0].DataDirectory, hosttest.DemotionsFileName)
 	demotions := []client.Demotion{{Name: "n1", Fault: string(peers.Invalid), Height: 7}}
-	require.NoError(t, errors.Join(moveNodes(selectNames("n1"), "candidate"), statefile.WriteJSON(path, demotions)))
+	require.NoError(t, errors.Join(moveNodes(selectNames("n1"), "candidate"), statefile.WriteJSON(vfs.OS{}, path, demotions)))
 	for range 2 { // The demotion has expired by the second attempt.
 		requireErrorText(t, moveNodes(Selector{All: true}, "candidate"), "reject what its release proposes")
 		requireNames(t, findNames(t, network, runsCandidate), os.RemoveAll(path), "n1")
 	}
 
 	// A demotion from a node's previous release stops no rollout.
-	require.NoError(t, errors.Join(statefile.WriteJSON(path, demotions), moveNodes(selectNames("n1"), host.DefaultRelease)))
+	require.NoError(t, errors.Join(statefile.WriteJSON(vfs.OS{}, path, demotions), moveNodes(selectNames("n1"), host.DefaultRelease)))
 	require.NoError(t, moveNodes(Selector{All: true}, "candidate"))
 }

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func listRuleRequestHolders(t *testing.T, network *Network) []string {
@@ -57,7 +58,7 @@ func TestRuleWithdrawalFailsIfAnUndecidedBlockActivatesTheVersion(t *testing.T) 
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	network.ReportProgress = func(format string, arguments ...any) {
 		if strings.Contains(fmt.Sprintf(format, arguments...), "decide the blocks that may hold a request") {
-			require.NoError(t, statefile.WriteJSON(network.getPath("nodes", hosttest.RulesFileName), client.RuleStatus{InForce: 3, Highest: 3}))
+			require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.RulesFileName), client.RuleStatus{InForce: 3, Highest: 3}))
 		}
 	}
 	requireErrorText(t, network.ActivateRules(t.Context(), 2), "rule version 3 is in force")

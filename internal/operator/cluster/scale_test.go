@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // BenchmarkLauncherAtReferenceSize times the launcher alone: 250 agents in this process, on
@@ -59,7 +60,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *Network {
 	require.NoError(t, err)
 	original, err := network.readState()
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), original)) })
+	t.Cleanup(func() { require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), original)) })
 
 	fleet, roster := original.clone(), client.Roster{GenesisHash: original.GenesisHash.String()}
 	fleet.Nodes = nil
@@ -87,7 +88,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *Network {
 			server.StartTLS()
 		}
 	}
-	require.NoError(t, statefile.WriteJSON(network.getPath(stateFileName), fleet))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), fleet))
 	return network
 }
 

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // This test is here because it needs this package's mock validators.
@@ -37,9 +38,9 @@ func TestRecoverWaitsUntilScheduledJoinsAreInForce(t *testing.T) {
 	config, err := statefile.ReadJSON[nodeconfig.Config](configPath)
 	require.NoError(t, err)
 	config.Release = "other"
-	require.NoError(t, statefile.WriteJSON(configPath, config))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, configPath, config))
 	require.NoError(t, os.Remove(config.LogFile))
-	require.NoError(t, statefile.WriteJSON(haltPath, hosttest.Halt{Height: 100}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, haltPath, hosttest.Halt{Height: 100}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()

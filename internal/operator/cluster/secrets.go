@@ -25,7 +25,7 @@ type operatorFile struct {
 
 // Init writes the credential, the account seed and the operator file. It keeps those that exist.
 func (n *Network) Init() error {
-	if err := os.MkdirAll(n.directory, 0o700); err != nil {
+	if err := n.Environment.Files.MakeDirectory(n.directory); err != nil {
 		return err
 	}
 	if path := n.getPath(CredentialFileName); !statefile.Exists(path) {
@@ -68,7 +68,7 @@ func (n *Network) writeOperatorFile(hostAddresses []string) error {
 	if err := errors.Join(credentialErr, seedErr); err != nil {
 		return err
 	}
-	return statefile.WriteJSON(n.getPath(OperatorFileName), operatorFile{operatorFileVersion, string(credential), string(seed), hostAddresses})
+	return statefile.WriteJSON(n.Environment.Files, n.getPath(OperatorFileName), operatorFile{operatorFileVersion, string(credential), string(seed), hostAddresses})
 }
 
 // importOperatorFile stores the secrets of the file at path, and returns its hosts. It never
@@ -98,7 +98,7 @@ func (n *Network) importOperatorFile(path string) ([]string, error) {
 		}
 	}
 	for secretPath, contents := range secrets {
-		if err := statefile.Write(secretPath, []byte(contents)); err != nil {
+		if err := statefile.Write(n.Environment.Files, secretPath, []byte(contents)); err != nil {
 			return nil, err
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -43,7 +43,9 @@ type nodeEntry struct {
 }
 
 // isOrphaned reports whether the node's Add or Drain was interrupted, so that the next one takes over.
-func (e nodeEntry) isOrphaned() bool { return e.Owner.PID != 0 && e.Owner.GetState() == process.Exited }
+func (e nodeEntry) isOrphaned(environment process.Environment) bool {
+	return e.Owner.PID != 0 && environment.HasExited(e.Owner)
+}
 
 // settings is the part of the state of which every host keeps a copy, for Attach.
 type settings struct {
@@ -139,7 +141,7 @@ func (s *state) clone() *state {
 func (n *Network) updateState(ctx context.Context, change func(*state) error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stateLockTimeout)
 	defer cancel()
-	return statefile.RunLocked(ctx, n.getPath(stateLockName), func() error {
+	return statefile.RunLocked(ctx, n.Environment.Files, n.getPath(stateLockName), func() error {
 		current, err := n.readState()
 		if err != nil {
 			return err
@@ -147,7 +149,7 @@ func (n *Network) updateState(ctx context.Context, change func(*state) error) er
 		if err := change(current); err != nil {
 			return err
 		}
-		return statefile.WriteJSONReserved(n.getPath(stateFileName), current)
+		return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestStatusOmitsTheHeadOfAnEarlierEpoch(t *testing.T) {
@@ -19,7 +20,7 @@ func TestStatusOmitsTheHeadOfAnEarlierEpoch(t *testing.T) {
 	statuses := getStatuses(t, network)
 	for epoch, height := range []int{170, 74} {
 		directory := statuses[epoch].DataDirectory
-		require.NoError(t, statefile.Write(filepath.Join(directory, hosttest.StatusFileName), fmt.Appendf(nil, `{"health": "stalled", "accepted_height": %d, "epoch": %d}`, height, epoch)))
+		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(directory, hosttest.StatusFileName), fmt.Appendf(nil, `{"health": "stalled", "accepted_height": %d, "epoch": %d}`, height, epoch)))
 	}
 	for _, selector := range []Selector{{}, selectNames("n0", "n1")} {
 		// On a loaded machine, a mock can exceed the timeouts of GetStatus.

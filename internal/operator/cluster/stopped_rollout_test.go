@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestStoppingTheNetworkSettlesNoDisagreement(t *testing.T) {
@@ -62,7 +63,7 @@ func startWithInvalidProposal(t *testing.T) *Network {
 	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2", "n3"), Release: "candidate"})
 	statuses := getStatuses(t, network)
 	proposals := []client.InvalidProposal{{Proposer: "n1", Height: 7, TimeUnixMs: statuses[1].Detail.StartedAtUnixMs}}
-	require.NoError(t, errors.Join(err, statefile.WriteJSON(filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals)))
+	require.NoError(t, errors.Join(err, statefile.WriteJSON(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals)))
 	return network
 }
 

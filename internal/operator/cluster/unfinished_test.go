@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -74,7 +74,7 @@ func TestAddLeavesAnUnfinishedNodeOnADeadHost(t *testing.T) {
 	network := newNetwork(t)
 	first, dead := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, dead)
-	exitedOwner := process.IdentifySelf()
+	exitedOwner := process.OS{}.IdentifySelf()
 	exitedOwner.StartTime += "0"
 	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) { entry.Owner = exitedOwner }))
 	dead.stop()

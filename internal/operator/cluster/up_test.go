@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -162,7 +163,7 @@ func TestFlagsThatCreatedARelease1NetworkAgreeWithIt(t *testing.T) {
 	stored.Evidence, stored.SampleSize, stored.Epsilon, stored.QueryRate = "", 20, 1e-15, 400
 	genesis, err := chain.NewGenesis(stored, make(chain.Accounts, chain.AccountSize), []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
 	require.NoError(t, err)
-	require.NoError(t, statefile.Write(network.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
+	require.NoError(t, statefile.Write(vfs.OS{}, network.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
 	for _, parameters := range []chain.Parameters{{}, stored, genesis.Parameters} {
 		require.NoError(t, network.checkAgreement(t.Context(), &state{}, UpOptions{Parameters: parameters}))
 	}

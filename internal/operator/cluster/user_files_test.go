@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestDeleteKeepsTheUsersFilesInTheNetworksSubdirectories(t *testing.T) {
@@ -20,7 +21,7 @@ func TestDeleteKeepsTheUsersFilesInTheNetworksSubdirectories(t *testing.T) {
 	addMockRelease(t, network, "v2")
 	expected := []string{"genesis/balances.csv", "leases/contract.pdf", "nodes/n0.backup/record.json", "releases/notes.txt", "releases/old/snownet", "snapshots/monday.snapshot"}
 	for _, name := range append([]string{"leases/height.json", "leases/" + strings.Repeat("A", 26) + ".pending", "genesis/.accounts.bin123"}, expected...) {
-		require.NoError(t, statefile.Write(network.getPath(name), nil))
+		require.NoError(t, statefile.Write(vfs.OS{}, network.getPath(name), nil))
 	}
 	_, err := network.Down(t.Context(), DownOptions{Delete: true})
 	require.NoError(t, err)
@@ -38,7 +39,7 @@ func TestCreationReplacesNoFileOfTheUser(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"settings.json", "operator.json", "genesis/genesis.json", "genesis/accounts.bin", "releases/default"} {
 		network := newNetwork(t)
-		require.NoError(t, statefile.Write(network.getPath(name), []byte("{}")))
+		require.NoError(t, statefile.Write(vfs.OS{}, network.getPath(name), []byte("{}")))
 		requireErrorText(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 10}), filepath.Base(name))
 		contents, err := os.ReadFile(network.getPath(name))
 		require.NoError(t, err)

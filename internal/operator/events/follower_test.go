@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestFollowerKeepsTheEventsOfDeletedSegments(t *testing.T) {
 	t.Parallel()
-	log := Log{t.TempDir(), 300}
+	log := Log{vfs.OS{}, t.TempDir(), 300}
 	follower := NewFollower(log)
 	for index := range uint64(40) {
 		require.NoError(t, log.Append(Event{Action: Start, Nodes: []string{"n0"}, Cut: index}))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -38,6 +39,7 @@ const (
 // Every segment after the first begins with checkpoint events, so the oldest one can be deleted.
 // Events are not synced: a power loss may drop the last few.
 type Log struct {
+	files        vfs.FileSystem
 	directory    string
 	segmentBytes int64
 }
@@ -49,7 +51,9 @@ type Cursor struct {
 }
 
 // NewLog returns the log in directory. It touches no file.
-func NewLog(directory string) Log { return Log{directory, defaultSegmentBytes} }
+func NewLog(files vfs.FileSystem, directory string) Log {
+	return Log{files, directory, defaultSegmentBytes}
+}
 
 // Append adds event to the log. A time that is 0 is replaced by the current time.
 func (l Log) Append(event Event) error {
@@ -61,7 +65,7 @@ func (l Log) Append(event Event) error {
 				return err
 			}
 		}
-		return appendLine(l.getPath(activeFileName), encodeEvents(event))
+		return l.appendLine(l.getPath(activeFileName), encodeEvents(event))
 	})
 	if err != nil {
 		return fmt.Errorf("record %s event: %w", event.Action, err)
@@ -108,7 +112,7 @@ func (l Log) ReadAll() (Timeline, error) {
 // Delete removes the log's files.
 func (l Log) Delete() error {
 	return l.runLocked(func(rotated []int) error {
-		return errors.Join(l.removeSegments(rotated), os.RemoveAll(l.getPath(activeFileName)), os.Remove(l.getPath(lockFileName)))
+		return errors.Join(l.removeSegments(rotated), statefile.RemoveTree(l.files, l.getPath(activeFileName)), l.files.Remove(l.getPath(lockFileName)))
 	})
 }
 
@@ -118,7 +122,7 @@ func (l Log) getPath(name string) string { return filepath.Join(l.directory, nam
 func (l Log) runLocked(run func(rotated []int) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	return statefile.RunLocked(ctx, l.getPath(lockFileName), func() error {
+	return statefile.RunLocked(ctx, l.files, l.getPath(lockFileName), func() error {
 		entries, err := os.ReadDir(l.directory)
 		if err != nil {
 			return err
@@ -146,7 +150,7 @@ func getActiveSegment(rotated []int) int {
 // active segment, and the next call finishes the work.
 func (l Log) rotateSegments(rotated []int) error {
 	if segment := getActiveSegment(rotated); statefile.Exists(l.getPath(activeFileName)) {
-		if err := os.Rename(l.getPath(activeFileName), l.getPath(fmt.Sprintf(rotatedFileFormat, segment))); err != nil {
+		if err := l.files.Rename(l.getPath(activeFileName), l.getPath(fmt.Sprintf(rotatedFileFormat, segment))); err != nil {
 			return err
 		}
 		rotated = append(rotated, segment)
@@ -155,7 +159,7 @@ func (l Log) rotateSegments(rotated []int) error {
 	if err != nil {
 		return err
 	}
-	if err := statefile.Write(l.getPath(activeFileName), encodeEvents(previous.buildCheckpoint(time.Now().UnixMilli())...)); err != nil {
+	if err := statefile.Write(l.files, l.getPath(activeFileName), encodeEvents(previous.buildCheckpoint(time.Now().UnixMilli())...)); err != nil {
 		return err
 	}
 	return l.removeSegments(rotated[:max(0, len(rotated)-maxRotatedCount)])
@@ -163,7 +167,7 @@ func (l Log) rotateSegments(rotated []int) error {
 
 func (l Log) removeSegments(segments []int) (err error) {
 	for _, segment := range segments {
-		err = errors.Join(err, os.Remove(l.getPath(fmt.Sprintf(rotatedFileFormat, segment))))
+		err = errors.Join(err, l.files.Remove(l.getPath(fmt.Sprintf(rotatedFileFormat, segment))))
 	}
 	return err
 }
@@ -177,19 +181,22 @@ func encodeEvents(events ...Event) []byte {
 }
 
 // appendLine first ends a torn last line, which would otherwise swallow line.
-func appendLine(path string, line []byte) error {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+func (l Log) appendLine(path string, line []byte) error {
+	file, err := l.files.Open(path, vfs.Create)
 	if err != nil {
 		return err
 	}
 	lastByte := []byte{'\n'}
-	if size, err := file.Seek(0, io.SeekEnd); err == nil && size > 0 {
+	size, err := file.GetSize()
+	if size > 0 {
 		_, _ = file.ReadAt(lastByte, size-1) // After an error the line counts as ended.
 	}
 	if lastByte[0] != '\n' {
 		line = append([]byte{'\n'}, line...)
 	}
-	_, err = file.Write(line)
+	if err == nil {
+		_, err = file.WriteAt(line, size)
+	}
 	return errors.Join(err, file.Close())
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func drawEvent(t *rapid.T) Event {
@@ -38,7 +40,7 @@ func TestRotationKeepsEveryNodesState(t *testing.T) {
 
 func TestCursorReadsEachEventOnceAndTheLogIsBounded(t *testing.T) {
 	t.Parallel()
-	log := Log{t.TempDir(), 600}
+	log := Log{vfs.OS{}, t.TempDir(), 600}
 	require.NoError(t, log.Append(Event{Action: Create, Nodes: []string{"n0", "n1"}}))
 	require.NoError(t, log.Append(Event{Action: Leave, Nodes: []string{"n1"}}))
 	_, cursor, err := log.Read(Cursor{})
@@ -68,7 +70,7 @@ func TestCursorReadsEachEventOnceAndTheLogIsBounded(t *testing.T) {
 
 func TestConcurrentWritersLoseNoEvent(t *testing.T) {
 	t.Parallel()
-	log := Log{t.TempDir(), 2000}
+	log := Log{vfs.OS{}, t.TempDir(), 2000}
 	var writers sync.WaitGroup
 	for index := range 40 {
 		writers.Go(func() {
@@ -86,7 +88,7 @@ func TestConcurrentWritersLoseNoEvent(t *testing.T) {
 
 func TestRelease1LogWithATornLineIsReadAndExtended(t *testing.T) {
 	t.Parallel()
-	log := NewLog(t.TempDir())
+	log := NewLog(vfs.OS{}, t.TempDir())
 	stored := `{"version":1,"begin_unix_ms":1,"end_unix_ms":2,"action":"create","nodes":["n0"]}` + "\n" + `{"version":1,"begin_un`
 	require.NoError(t, os.WriteFile(log.getPath(activeFileName), []byte(stored), 0o600))
 	origin := Origin{User: "ci@build", Command: "churn", Seed: new(uint64(1<<64 - 1))}
@@ -101,7 +103,7 @@ func TestRelease1LogWithATornLineIsReadAndExtended(t *testing.T) {
 
 func TestInterruptedRotationIsFinished(t *testing.T) {
 	t.Parallel()
-	log := NewLog(t.TempDir())
+	log := NewLog(vfs.OS{}, t.TempDir())
 	require.NoError(t, log.Append(Event{Action: Create, Nodes: []string{"n0"}}))
 	require.NoError(t, os.Rename(log.getPath(activeFileName), log.getPath("events-0.jsonl")))
 	require.NoError(t, log.Append(Event{Action: Start, Nodes: []string{"n0"}}))

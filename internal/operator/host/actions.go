@@ -16,7 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -105,7 +105,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		if err := current.stopProcess(ctx, syscall.SIGTERM); err != nil {
 			return err
 		}
-		return statefile.Write(current.getPath(nodeconfig.DrainedFileName), nil)
+		return statefile.Write(l.Environment.Files, current.getPath(nodeconfig.DrainedFileName), nil)
 	case Kill:
 		return current.stopNode(ctx, syscall.SIGKILL)
 	case Wipe:
@@ -118,9 +118,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	case Delete:
 		return l.deleteNode(ctx, current, request.Preconditions)
 	case Pause:
-		return current.Process.Pause(ctx)
+		return l.Environment.Pause(ctx, current.Process)
 	case Resume:
-		return current.Process.SendSignal(syscall.SIGCONT)
+		return l.Environment.SendSignal(current.Process, syscall.SIGCONT)
 	case Partition, Degrade, Heal:
 		return current.changeCuts(request)
 	case RequestRules:
@@ -149,7 +149,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 
 // startNode starts the node's process, unless it runs or the node has drained.
 func (l *Local) startNode(ctx context.Context, current *record, request ActionRequest) error {
-	if state, err := current.Process.Inspect(); state != process.Exited || current.hasDrained() {
+	if state, err := l.Environment.Inspect(current.Process); state != process.Exited || current.hasDrained() {
 		return err
 	}
 	// A node whose port some other program holds exits by itself, and names the port.
@@ -189,14 +189,10 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	current.logPreviousCrash()
 	// The previous run's output is kept, because it may explain a crash.
-	_ = os.Rename(current.getPath(outputFileName), current.getPath(outputFileName+".1"))
-	output, err := os.OpenFile(current.getPath(outputFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
+	_ = l.Environment.Files.Rename(current.getPath(outputFileName), current.getPath(outputFileName+".1"))
 	command := process.Command{
 		Arguments:   []string{binaryPath, "node", "--config", current.getPath(configFileName)},
-		Environment: l.buildEnvironment(), Output: output, TimerSlack: nodeTimerSlack,
+		Environment: l.buildEnvironment(), OutputPath: current.getPath(outputFileName), TimerSlack: nodeTimerSlack,
 	}
 	if request.Action == "" {
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
@@ -205,11 +201,10 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	current.createRunMarker()
 	l.claimDisk(current, found)
 	current.getStopMarker().remove()
-	err = process.StartDetached(command, func(identity process.Identity) error {
+	return l.Environment.StartDetached(command, func(identity process.Identity) error {
 		current.Process, current.ProcessDirectory, current.ShouldRun, current.StartFailure = identity, identifyFile(current.directory), true, ""
 		return current.write()
 	})
-	return errors.Join(err, output.Close())
 }
 
 // nodeTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 20 µs after each
@@ -222,7 +217,7 @@ func (l *Local) buildEnvironment() []string {
 	entries, _ := os.ReadDir(l.getPath(nodesDirectoryName))
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := min(coreCount, max(2, 2*coreCount/max(1, len(entries))))
-	return []string{"GOMAXPROCS=" + cmp.Or(os.Getenv("GOMAXPROCS"), strconv.Itoa(threadCount))}
+	return []string{"GOMAXPROCS=" + cmp.Or(l.Environment.GetVariable("GOMAXPROCS"), strconv.Itoa(threadCount))}
 }
 
 // stopProcess ends the process, and records that it must not be started again automatically. The
@@ -237,15 +232,15 @@ func (r *record) stopProcess(ctx context.Context, signal syscall.Signal) error {
 // endProcess sends signal, then SIGKILL if necessary, and waits until the process has exited.
 func (r *record) endProcess(ctx context.Context, signal syscall.Signal) error {
 	if signal != syscall.SIGKILL {
-		if err := errors.Join(r.Process.SendSignal(signal), r.Process.SendSignal(syscall.SIGCONT)); err != nil {
+		if err := errors.Join(r.environment.SendSignal(r.Process, signal), r.environment.SendSignal(r.Process, syscall.SIGCONT)); err != nil {
 			return err
 		}
-		r.Process.WaitForExit(ctx, stopTimeout)
+		r.environment.WaitForExit(ctx, r.Process, stopTimeout)
 	}
-	if err := r.Process.SendSignal(syscall.SIGKILL); err != nil {
+	if err := r.environment.SendSignal(r.Process, syscall.SIGKILL); err != nil {
 		return err
 	}
-	if !r.Process.WaitForExit(ctx, killTimeout) {
+	if !r.environment.WaitForExit(ctx, r.Process, killTimeout) {
 		return fmt.Errorf("process %d still exists %s after SIGKILL", r.Process.PID, killTimeout)
 	}
 	return nil
@@ -276,5 +271,5 @@ func (r *record) publishControl() error {
 	if err := errors.Join(r.write(), r.writeControl()); err != nil {
 		return err
 	}
-	return r.Process.SendSignal(syscall.SIGHUP)
+	return r.environment.SendSignal(r.Process, syscall.SIGHUP)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -58,13 +59,11 @@ func (l *Local) listensOn(hostName string) bool {
 	if !isWildcardHost(l.options.BindHost) {
 		return hostName == l.options.BindHost
 	}
-	socket, err := net.ListenPacket("udp", formatAddress(hostName, 0))
-	if err != nil {
-		return false
-	}
-	defer func() { _ = socket.Close() }()
+	addresses, _ := l.Environment.Transport.LookupIP(context.Background(), hostName) // An unknown name has none.
 	_, parseErr := netip.ParseAddr(hostName)
-	return parseErr == nil || !socket.LocalAddr().(*net.UDPAddr).IP.IsLoopback()
+	return slices.ContainsFunc(addresses, func(ip netip.Addr) bool {
+		return l.Environment.Transport.IsLocalIP(ip.Unmap()) && (parseErr == nil || !ip.IsLoopback())
+	})
 }
 
 func isWildcardHost(hostName string) bool { return net.ParseIP(hostName).IsUnspecified() }

@@ -41,9 +41,9 @@ func announceDeletion(_ context.Context, local *Local, request DeletionAnnouncem
 	updateFile := func(directory, contents string) error {
 		path := formatAnnouncementPath(directory, request.ID)
 		if request.IsWithdrawn || !statefile.Exists(directory) {
-			return os.RemoveAll(path)
+			return statefile.RemoveTree(local.Environment.Files, path)
 		}
-		return os.WriteFile(path, []byte(contents), 0o600)
+		return statefile.WriteUnsynced(local.Environment.Files, path, []byte(contents))
 	}
 	for _, name := range request.Names {
 		directory, nameErr := local.getNodeDirectory(name)

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/operator/process"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -26,7 +26,7 @@ func (l *Local) startUnlessCopyRuns(ctx context.Context, start func()) error {
 		start()
 		return nil
 	}
-	claimsDirectory, err := openClaimsDirectory()
+	claimsDirectory, err := l.openClaimsDirectory()
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (l *Local) startUnlessCopyRuns(ctx context.Context, start func()) error {
 		return nil
 	}
 	// A copy has the same port, so it waits until the nodes of this directory answer.
-	err = statefile.RunLocked(ctx, filepath.Join(claimsDirectory, fmt.Sprint(startLockPrefix, records[0].PeerPort)), checkAndStart)
+	err = statefile.RunLocked(ctx, l.Environment.Files, filepath.Join(claimsDirectory, fmt.Sprint(startLockPrefix, records[0].PeerPort)), checkAndStart)
 	if statefile.IsDiskFull(err) {
 		return checkAndStart()
 	}
@@ -78,7 +78,7 @@ func (l *Local) checkClaimants(ctx context.Context, claimsDirectory string, reco
 		}
 	}
 	for root := range roots {
-		other := NewLocal(Options{RootDirectory: root, BindHost: l.options.BindHost})
+		other := NewLocal(Options{RootDirectory: root, BindHost: l.options.BindHost, Environment: l.Environment})
 		if otherHash, _ := other.GetGenesisHash(); otherHash != genesisHash || identifyFile(root) == identifyFile(l.options.RootDirectory) {
 			continue
 		}
@@ -99,7 +99,7 @@ func (l *Local) waitForAnyAnswer(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, otherNodeTimeout)
 	defer cancel()
 	for _, current := range l.readUndrainedRecords() {
-		for ctx.Err() == nil && current.Process.GetState() == process.Running {
+		for ctx.Err() == nil && l.Environment.GetState(current.Process) == process.Running {
 			if _, err := l.requestStatus(ctx, current, otherNodeTimeout); err == nil {
 				return true
 			}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
@@ -71,7 +70,7 @@ func (l *Local) findUsedPorts() (map[int]bool, error) {
 // createNode writes the record last, so that an interrupted call leaves no node. It keeps what the node's
 // directory holds, since an operator may have restored the data directory on a reinstalled host.
 func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateRequest, genesisHash chain.Hash, isUsed map[int]bool) (*record, error) {
-	created := &record{Version: recordVersion, Cuts: request.Cuts, directory: l.getPath(nodesDirectoryName, spec.Name)}
+	created := &record{Version: recordVersion, Cuts: request.Cuts, environment: l.Environment, directory: l.getPath(nodesDirectoryName, spec.Name)}
 	dataDirectory := created.getPath(dataDirectoryName)
 	created.NodeInfo = NodeInfo{Name: spec.Name, Site: spec.Site, Release: spec.Release, Archive: spec.Archive, DataDirectory: dataDirectory}
 	if statefile.Exists(created.getPath(outputFileName)) {
@@ -80,7 +79,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	if err := l.checkReleaseIsSupported(spec.Release); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(created.getPath(nodeconfig.DrainedFileName)), l.formatNewDisk(created, spec, genesisHash)); err != nil {
+	if err := errors.Join(statefile.RemoveTree(l.Environment.Files, created.getPath(nodeconfig.DrainedFileName)), l.formatNewDisk(created, spec, genesisHash)); err != nil {
 		return nil, err
 	}
 	peerPort, err := l.claimPorts(ctx, created.directory, isUsed)
@@ -143,5 +142,5 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, filepath.Base(config.SnapshotFile))
 	}
 	config.ControlFile, config.LogFile = current.getPath(controlFileName), current.getPath(logFileName)
-	return statefile.WriteJSONReserved(current.getPath(configFileName), config)
+	return statefile.WriteJSONReserved(l.Environment.Files, current.getPath(configFileName), config)
 }

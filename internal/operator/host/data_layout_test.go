@@ -28,7 +28,7 @@ func TestWipeDeletesInPlaceOnAnotherDisk(t *testing.T) {
 		require.NoError(t, os.Rename(linkPath, otherDisk))
 		require.NoError(t, os.Symlink(otherDisk, linkPath))
 		require.NoError(t, os.WriteFile(filepath.Join(otherDisk, "notes.txt"), nil, 0o600))
-		require.NoError(t, lineage.WriteVerdict(dataDirectory, lineage.Verdict{}))
+		require.NoError(t, lineage.WriteVerdict(vfs.OS{}, dataDirectory, lineage.Verdict{}))
 
 		applyAction(t, local, Wipe, "n0")
 		require.FileExists(t, filepath.Join(linkPath, "notes.txt"))

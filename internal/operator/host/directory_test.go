@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 func matchAnyStatus(NodeStatus) bool { return true }
@@ -38,7 +38,7 @@ func TestNodeOfACopyIsNotTakenForTheOriginal(t *testing.T) {
 	// If both start at once, the original's process lives for a moment while the copy's answers.
 	current, err := original.readRecord("n0")
 	require.NoError(t, err)
-	current.Process = process.IdentifySelf()
+	current.Process = process.OS{}.IdentifySelf()
 	detail, reason := original.probeNode(t.Context(), current, otherNodeTimeout)
 	require.Nil(t, detail)
 	require.Contains(t, reason, "a copy")

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -33,10 +32,10 @@ func (d disk) checkUsable() error {
 // inspectDisk is the one source of what hosts and operators know about a data directory's labels.
 func (l *Local) inspectDisk(current *record) disk {
 	genesisHash, genesisErr := l.readGenesisHash(current.Name)
-	owner, ownerErr := vfs.OS{}.GetFileID(l.options.RootDirectory)
+	owner, ownerErr := l.Environment.Files.GetFileID(l.options.RootDirectory)
 	found := disk{
 		expected: label.Label{GenesisHash: genesisHash, NodeName: current.Name, Instance: current.Instance, Owner: owner},
-		observed: label.Observe(vfs.OS{}, current.DataDirectory),
+		observed: label.Observe(l.Environment.Files, current.DataDirectory),
 	}
 	for index := range found.observed {
 		part := &found.observed[index]
@@ -89,7 +88,7 @@ func (l *Local) checkRecordIsAbsent(name string) error {
 // openBinding returns the label.Binding that the named node checks at its start.
 func (l *Local) openBinding(name string) (label.Binding, error) {
 	genesisHash, err := l.readGenesisHash(name)
-	return label.NewBinding(vfs.OS{}, l.getMarkDirectory(name), genesisHash, name), err
+	return label.NewBinding(l.Environment.Files, l.getMarkDirectory(name), genesisHash, name), err
 }
 
 // isBound reports whether the named node's binding is for this root directory, or is unreadable.
@@ -110,7 +109,7 @@ func (l *Local) claimDisk(current *record, found disk) {
 	}
 	current.Instance = found.Instance
 	for _, part := range found.observed {
-		_ = label.SetOwner(vfs.OS{}, part, found.expected.Owner)
+		_ = label.SetOwner(l.Environment.Files, part, found.expected.Owner)
 	}
 	_ = l.writeBinding(current)
 }

@@ -75,7 +75,7 @@ func (r *record) formatDisk(found disk, writeLabels labelWriter) error {
 	}
 	found.expected.Instance = chain.NewInstanceID()
 	r.Instance = found.expected.Instance
-	return writeLabels(vfs.OS{}, r.DataDirectory, found.expected)
+	return writeLabels(r.environment.Files, r.DataDirectory, found.expected)
 }
 
 // deleteNode kills the node and deletes its directory. It removes a link at or in the data directory without
@@ -100,7 +100,7 @@ func (l *Local) deleteNode(ctx context.Context, current *record, preconditions P
 		return err
 	}
 	for _, part := range released {
-		_ = label.SetOwner(vfs.OS{}, part, vfs.FileID{}) // After a failure, a copy must adopt the target.
+		_ = label.SetOwner(l.Environment.Files, part, vfs.FileID{}) // After a failure, a copy must adopt the target.
 	}
 	if err := current.removeDataLinks(); err != nil {
 		return err
@@ -108,26 +108,26 @@ func (l *Local) deleteNode(ctx context.Context, current *record, preconditions P
 	if err := current.deleteData(); err != nil {
 		return err
 	}
-	releasePorts(current.directory, current.PeerPort)
-	return errors.Join(l.removeMarks(current.Name), statefile.RemoveTree(current.directory))
+	l.releasePorts(current.directory, current.PeerPort)
+	return errors.Join(l.removeMarks(current.Name), statefile.RemoveTree(l.Environment.Files, current.directory))
 }
 
 // deleteData empties the data directory. Mount points and links stay, and only the node's own files are deleted behind them.
 func (r *record) deleteData() error {
-	if err := store.DeleteFiles(vfs.OS{}, r.DataDirectory); err != nil {
+	if err := store.DeleteFiles(r.environment.Files, r.DataDirectory); err != nil {
 		return err
 	}
 	// The record of a divergence must outlast the blocks that it is about.
-	if err := statefile.RemoveMatching(r.DataDirectory, nodeFilePattern); err != nil {
+	if err := statefile.RemoveMatching(r.environment.Files, r.DataDirectory, nodeFilePattern); err != nil {
 		return err
 	}
-	return statefile.ResetDirectory(r.DataDirectory)
+	return statefile.ResetDirectory(r.environment.Files, r.DataDirectory)
 }
 
 // removeDataLinks removes the data directory if it is a symbolic link, and otherwise the links in it.
 func (r *record) removeDataLinks() error {
 	if _, err := os.Readlink(r.DataDirectory); err == nil {
-		return os.Remove(r.DataDirectory)
+		return r.environment.Files.Remove(r.DataDirectory)
 	}
 	entries, err := os.ReadDir(r.DataDirectory)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
@@ -135,7 +135,7 @@ func (r *record) removeDataLinks() error {
 	}
 	for _, entry := range entries {
 		if entry.Type() == fs.ModeSymlink {
-			err = errors.Join(err, os.Remove(filepath.Join(r.DataDirectory, entry.Name())))
+			err = errors.Join(err, r.environment.Files.Remove(filepath.Join(r.DataDirectory, entry.Name())))
 		}
 	}
 	return err
@@ -146,7 +146,7 @@ func (l *Local) removeMarks(name string) error {
 	if hasLinkBelow(l.getPath(), l.getMarkDirectory(name)) && !l.isBound(name) {
 		return nil
 	}
-	return os.RemoveAll(l.getMarkDirectory(name))
+	return statefile.RemoveTree(l.Environment.Files, l.getMarkDirectory(name))
 }
 
 // applyWithoutRecord gives up a node whose record is inaccessible, if request does so. Otherwise it returns recordErr.

@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // maxFileSize bounds a shared file. A longer one fails its hash check.
@@ -60,12 +61,12 @@ func (l *Local) WriteFile(_ context.Context, file File, contents io.Reader) erro
 	if err := l.checkFileBelongs(file); err != nil {
 		return err
 	}
-	return WriteVerified(path, file, contents)
+	return WriteVerified(l.Environment.Files, path, file, contents)
 }
 
 // WriteVerified replaces the file at path with contents, if they have the hash of file.
-func WriteVerified(path string, file File, contents io.Reader) error {
-	return statefile.Replace(path, 0o600, func(output *os.File) error {
+func WriteVerified(files vfs.FileSystem, path string, file File, contents io.Reader) error {
+	return statefile.Replace(files, path, 0o600, func(output statefile.Output) error {
 		hash, err := copyAndHash(output, io.LimitReader(contents, maxFileSize))
 		if err == nil && hash != file.Hash {
 			return fmt.Errorf("the %s file has hash %s, expected %s", file.Kind, hash, file.Hash)

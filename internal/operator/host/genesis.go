@@ -52,7 +52,7 @@ func (l *Local) OpenLineage(name string) (*lineage.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	epochs, _ := lineage.Open(l.getMarkDirectory(name), name, genesisHash)
+	epochs, _ := lineage.Open(l.Environment.Files, l.getMarkDirectory(name), name, genesisHash)
 	return epochs, nil
 }
 
@@ -89,7 +89,7 @@ func NewOtherNetworkError(genesisHash chain.Hash) error {
 
 // RemoveGenesis deletes the files that snownet has written to the genesis directory.
 func (l *Local) RemoveGenesis() error {
-	return statefile.RemoveMatchingOrUnlink(l.GetGenesisDirectory(), genesisEntryPattern)
+	return statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.GetGenesisDirectory(), genesisEntryPattern)
 }
 
 // ListForeignFiles returns the files that a new network would replace, and that no network has written.

@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -55,6 +56,8 @@ type Options struct {
 	AdvertiseHost string
 	// Ports is the range from which nodes get their ports. The default is DefaultLocalPorts.
 	Ports PortRange
+	// Environment is by default the operating system.
+	Environment process.Environment
 }
 
 // Validate checks the names in o.
@@ -70,6 +73,8 @@ func (o Options) Validate() error {
 
 // Local is the Host of this machine. It keeps all its state in the root directory.
 type Local struct {
+	Environment process.Environment
+
 	options     Options
 	probeClient *http.Client
 	// inspectedReleases maps a release's name to its inspectedRelease.
@@ -81,7 +86,8 @@ type Local struct {
 func NewLocal(options Options) *Local {
 	options.BindHost = cmp.Or(options.BindHost, loopbackHost)
 	options.Ports = cmp.Or(options.Ports, DefaultLocalPorts)
-	return &Local{options: options, probeClient: inventory.NewHTTPClient(1)}
+	environment := options.Environment.ApplyDefaults()
+	return &Local{Environment: environment, options: options, probeClient: inventory.NewHTTPClient(environment.Transport, 1)}
 }
 
 func (l *Local) getPath(elements ...string) string {
@@ -100,7 +106,7 @@ type hostIdentity struct {
 // CreateID gives the host a Description.ID, unless it has one.
 func (l *Local) CreateID() error {
 	if path := l.getPath(identityFileName); !statefile.Exists(path) {
-		return statefile.WriteJSON(path, hostIdentity{Version: 1, ID: rand.Text()})
+		return statefile.WriteJSON(l.Environment.Files, path, hostIdentity{Version: 1, ID: rand.Text()})
 	}
 	return nil
 }
@@ -147,7 +153,7 @@ func (l *Local) Install(ctx context.Context, installation Installation) error {
 		if err := l.CheckNetwork(genesis.Hash); err != nil {
 			return err
 		}
-		if err := statefile.Write(l.getPath(GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()); err != nil {
+		if err := statefile.Write(l.Environment.Files, l.getPath(GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()); err != nil {
 			return err
 		}
 		return l.writeSettings(installation.Settings)
@@ -155,7 +161,7 @@ func (l *Local) Install(ctx context.Context, installation Installation) error {
 }
 
 func (l *Local) writeSettings(settings json.RawMessage) error {
-	return statefile.WriteJSON(l.getPath(settingsFileName), settings)
+	return statefile.WriteJSON(l.Environment.Files, l.getPath(settingsFileName), settings)
 }
 
 // Uninstall implements Host.
@@ -173,9 +179,9 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 		return fmt.Errorf("delete %s: %s", failures[0].Name, failures[0].Reason)
 	}
 	err = errors.Join(
-		statefile.RemoveMatching(l.getPath(nodesDirectoryName), nodeEntryPattern),
-		statefile.RemoveMatchingOrUnlink(l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
-		os.RemoveAll(l.getPath(settingsFileName)))
+		statefile.RemoveMatching(l.Environment.Files, l.getPath(nodesDirectoryName), nodeEntryPattern),
+		statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
+		statefile.RemoveTree(l.Environment.Files, l.getPath(settingsFileName)))
 	// An operator who shares the root directory still needs the genesis.
 	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {
 		err = l.RemoveGenesis()
@@ -183,13 +189,13 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	if err != nil {
 		return err
 	}
-	return os.Remove(l.getPath(hostLockName))
+	return l.Environment.Files.Remove(l.getPath(hostLockName))
 }
 
 // runHostLocked serializes the calls that bind the host to a network and create its nodes.
 func (l *Local) runHostLocked(ctx context.Context, run func() error) error {
-	if err := statefile.MakeDirectory(l.options.RootDirectory); err != nil {
+	if err := l.Environment.Files.MakeDirectory(l.options.RootDirectory); err != nil {
 		return err
 	}
-	return statefile.RunLocked(ctx, l.getPath(hostLockName), run)
+	return statefile.RunLocked(ctx, l.Environment.Files, l.getPath(hostLockName), run)
 }

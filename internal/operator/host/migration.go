@@ -4,12 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os/exec"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
-	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -61,7 +60,7 @@ var MigrateTask = Task[MigrationRequest, []MigrationResult]{Name: "migrate", Run
 				return local.CallRelease(ctx, request.Release, local.formatMigrateCommand(current), nil, &result)
 			})
 			if err != nil {
-				exit, isExit := errors.AsType[*exec.ExitError](err)
+				exit, isExit := errors.AsType[process.ExitError](err)
 				result.Error, result.LacksRules = err.Error(), isExit && exit.ExitCode() == lacksRulesExitStatus
 			}
 			results[index] = result
@@ -97,7 +96,7 @@ func (l *Local) listUnmigratedNodes() (unmigrated []string) {
 	names, _ := l.resolveNames(nil)
 	for _, name := range names {
 		if current, err := l.readRecord(name); err == nil {
-			if isNeeded, _ := store.NeedsMigration(vfs.OS{}, current.DataDirectory); isNeeded || current.Version != recordVersion {
+			if isNeeded, _ := store.NeedsMigration(l.Environment.Files, current.DataDirectory); isNeeded || current.Version != recordVersion {
 				unmigrated = append(unmigrated, name)
 			}
 		}

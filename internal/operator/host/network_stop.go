@@ -20,7 +20,7 @@ var RecordStopTask = Task[struct{}, struct{}]{Name: "record-stop", Run: func(_ c
 	if genesisHash, err := local.GetGenesisHash(); err != nil || genesisHash.IsZero() {
 		return struct{}{}, err
 	}
-	return struct{}{}, statefile.WriteJSON(local.getPath(nodesDirectoryName, stopFileName), time.Now().UnixNano())
+	return struct{}{}, statefile.WriteJSON(local.Environment.Files, local.getPath(nodesDirectoryName, stopFileName), time.Now().UnixNano())
 }}
 
 // NetworkStop describes a host's last RecordStopTask, by the host's clock. The zero value means none.

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // addOlderRelease adds a release of an earlier peer protocol, whose process exits at once.
@@ -18,7 +19,7 @@ func addOlderRelease(t *testing.T, local *Local, name string, peerProtocol int) 
 	binary := []byte("#!/bin/sh\n")
 	require.NoError(t, errors.Join(
 		os.WriteFile(local.getPath(releasesDirectoryName, name), binary, 0o700),
-		statefile.WriteJSON(local.getMetadataPath(name), releaseMetadata{releaseMetadataVersion, chain.ComputeHash(binary), ProgramVersion{PeerProtocol: peerProtocol}})))
+		statefile.WriteJSON(vfs.OS{}, local.getMetadataPath(name), releaseMetadata{releaseMetadataVersion, chain.ComputeHash(binary), ProgramVersion{PeerProtocol: peerProtocol}})))
 }
 
 func TestNoNodeRunsAReleaseOfAnEarlierPeerProtocol(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,8 +51,8 @@ func (r *PortRange) UnmarshalText(text []byte) error {
 // claimed by a symbolic link to the node's directory. A claim lapses when that directory is gone.
 // The other parents are only fallbacks, because launchers that differ in their environment would
 // miss each other's claims.
-func openClaimsDirectory() (string, error) {
-	parents := []string{"/tmp", os.TempDir()}
+func (l *Local) openClaimsDirectory() (string, error) {
+	parents := []string{l.Environment.RootPrefix + "/tmp", os.TempDir()}
 	if cacheDirectory, err := os.UserCacheDir(); err == nil {
 		parents = append(parents, cacheDirectory)
 	}
@@ -85,7 +85,7 @@ func openPrivateDirectory(parents []string, name string) (string, error) {
 // claimPorts returns the peer port of a free pair, and claims the pair for nodeDirectory. It skips
 // the ports in isUsed, whose claims a reboot may have deleted.
 func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map[int]bool) (peerPort int, err error) {
-	claimsDirectory, err := openClaimsDirectory()
+	claimsDirectory, err := l.openClaimsDirectory()
 	if err != nil {
 		return 0, err
 	}
@@ -94,12 +94,12 @@ func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map
 	pairCount := (ports.Last+1)/2 - firstPair
 	// The random offset separates users of the machine, who do not share a claims directory.
 	offset := rand.IntN(pairCount)
-	err = statefile.RunLocked(ctx, filepath.Join(claimsDirectory, "lock"), func() error {
+	err = statefile.RunLocked(ctx, l.Environment.Files, filepath.Join(claimsDirectory, "lock"), func() error {
 		for index := range pairCount {
 			peerPort = 2 * (firstPair + (offset+index)%pairCount)
 			claimPath := filepath.Join(claimsDirectory, strconv.Itoa(peerPort))
-			if !isUsed[peerPort] && !statefile.Exists(claimPath) && l.canBind(peerPort) && l.canBind(peerPort+1) {
-				_ = os.Remove(claimPath)
+			if !isUsed[peerPort] && !statefile.Exists(claimPath) && l.canBind(ctx, peerPort) && l.canBind(ctx, peerPort+1) {
+				_ = l.Environment.Files.Remove(claimPath)
 				return os.Symlink(nodeDirectory, claimPath)
 			}
 		}
@@ -109,24 +109,22 @@ func (l *Local) claimPorts(ctx context.Context, nodeDirectory string, isUsed map
 }
 
 // releasePorts removes the claim of nodeDirectory, if it still has one.
-func releasePorts(nodeDirectory string, peerPort int) {
-	claimsDirectory, err := openClaimsDirectory()
+func (l *Local) releasePorts(nodeDirectory string, peerPort int) {
+	claimsDirectory, err := l.openClaimsDirectory()
 	if err != nil {
 		return
 	}
 	claimPath := filepath.Join(claimsDirectory, strconv.Itoa(peerPort))
 	if target, _ := os.Readlink(claimPath); target == nodeDirectory {
-		_ = os.Remove(claimPath)
+		_ = l.Environment.Files.Remove(claimPath)
 	}
 }
 
-func (l *Local) canBind(port int) bool {
-	address := formatAddress(l.options.BindHost, port)
-	listener, err := net.Listen("tcp", address)
+func (l *Local) canBind(ctx context.Context, port int) bool {
+	addresses, err := l.Environment.Transport.LookupIP(ctx, l.options.BindHost)
 	if err != nil {
 		return false
 	}
-	_ = listener.Close()
-	socket, err := net.ListenPacket("udp", address)
-	return err == nil && socket.Close() == nil
+	listener, socket, err := l.Environment.Transport.BindPort(netip.AddrPortFrom(addresses[0].Unmap(), uint16(port)))
+	return err == nil && errors.Join(listener.Close(), socket.Close()) == nil
 }

@@ -15,7 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -58,7 +58,8 @@ type record struct {
 	Draining         bool                   `json:"draining,omitempty"`
 	RuleRequest      nodeconfig.RuleRequest `json:"rule_request,omitzero"`
 
-	directory string
+	directory   string
+	environment process.Environment
 }
 
 func (l *Local) getNodeDirectory(name string) (string, error) {
@@ -93,7 +94,7 @@ func (l *Local) readRecord(name string) (*record, error) {
 	if current.Version < 1 || current.Version > recordVersion {
 		return nil, fmt.Errorf("the record of %s has format version %d, expected %d", name, current.Version, recordVersion)
 	}
-	current.directory = directory
+	current.directory, current.environment = directory, l.Environment
 	if current.isCopy() {
 		// This is a copy of a node's directory, and the process belongs to the original.
 		current.Process.StartTime = ""
@@ -163,7 +164,7 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 	if err != nil {
 		return err
 	}
-	return statefile.RunDirectoryLocked(ctx, unlocked.directory, func() error {
+	return statefile.RunDirectoryLocked(ctx, l.Environment.Files, unlocked.directory, func() error {
 		current, err := l.readRecord(name)
 		if err != nil {
 			return err
@@ -190,7 +191,7 @@ func (l *Local) RunWithoutData(ctx context.Context, name string, run func() erro
 
 func (l *Local) runNodeStopped(ctx context.Context, name string, run func(*record) error) error {
 	return l.runNodeLocked(ctx, name, func(current *record) error {
-		if state, err := current.Process.Inspect(); state != process.Exited {
+		if state, err := l.Environment.Inspect(current.Process); state != process.Exited {
 			return cmp.Or(err, fmt.Errorf("%s is running as process %d: stop it first", name, current.Process.PID))
 		}
 		return run(current)
@@ -211,12 +212,14 @@ func (l *Local) SetMinBackfillHeight(ctx context.Context, name string, height ui
 
 func (r *record) getPath(name string) string { return filepath.Join(r.directory, name) }
 
-func (r *record) write() error { return statefile.WriteJSONReserved(r.getPath(recordFileName), r) }
+func (r *record) write() error {
+	return statefile.WriteJSONReserved(r.environment.Files, r.getPath(recordFileName), r)
+}
 
 func (r *record) wasStarted() bool { return r.Process.PID != 0 }
 
 // isAlive is also true if the process's state is unknown.
-func (r *record) isAlive() bool { return r.Process.GetState() != process.Exited }
+func (r *record) isAlive() bool { return r.environment.GetState(r.Process) != process.Exited }
 
 // hasDrained reports whether the validator has recorded that it left the roster.
 func (r *record) hasDrained() bool { return statefile.Exists(r.getPath(nodeconfig.DrainedFileName)) }
@@ -228,5 +231,5 @@ func (r *record) writeControl() error {
 	for _, cut := range r.Cuts {
 		control.PartitionSide += cut
 	}
-	return statefile.WriteJSONReserved(r.getPath(controlFileName), control)
+	return statefile.WriteJSONReserved(r.environment.Files, r.getPath(controlFileName), control)
 }

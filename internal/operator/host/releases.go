@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -127,7 +126,7 @@ func (l *Local) readRelease(name string) (Release, error) {
 	}
 	stored, err := statefile.ReadJSON[releaseMetadata](l.getMetadataPath(name))
 	if err != nil || stored.Version != releaseMetadataVersion || stored.SHA256 != release.SHA256 {
-		stored.Program = identifyProgram(path) // The first release stored no metadata.
+		stored.Program = l.identifyProgram(path) // The first release stored no metadata.
 	}
 	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
 	l.inspectedReleases.Store(name, inspectedRelease{release, file})
@@ -147,13 +146,13 @@ func (l *Local) getMetadataPath(name string) string {
 }
 
 // identifyProgram returns the zero value for a binary that does not run here. It never runs the calling program.
-func identifyProgram(binaryPath string) ProgramVersion {
-	if executable, err := os.Executable(); err == nil && identifyFile(executable) == identifyFile(binaryPath) {
+func (l *Local) identifyProgram(binaryPath string) ProgramVersion {
+	if executable, err := l.Environment.GetExecutable(); err == nil && identifyFile(executable) == identifyFile(binaryPath) {
 		return GetProgramVersion()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
 	defer cancel()
-	version, _ := ReadProgramVersion(ctx, binaryPath)
+	version, _ := ReadProgramVersion(ctx, l.Environment, binaryPath)
 	return version
 }
 
@@ -177,7 +176,7 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 			return fmt.Errorf("release %q already exists and differs from %s: choose another name, or run 'snownet release remove %s' first", name, binaryPath, name)
 		}
 	}
-	if err := statefile.WriteJSON(l.getMetadataPath(name), releaseMetadata{releaseMetadataVersion, hash, identifyProgram(binaryPath)}); err != nil {
+	if err := statefile.WriteJSON(l.Environment.Files, l.getMetadataPath(name), releaseMetadata{releaseMetadataVersion, hash, l.identifyProgram(binaryPath)}); err != nil {
 		return err
 	}
 	source, err := os.Open(binaryPath)
@@ -185,7 +184,7 @@ func (l *Local) AddRelease(name, binaryPath string) error {
 		return err
 	}
 	defer func() { _ = source.Close() }()
-	return statefile.Replace(path, 0o700, func(output *os.File) error {
+	return statefile.Replace(l.Environment.Files, path, 0o700, func(output statefile.Output) error {
 		_, err := io.Copy(output, source)
 		return err
 	})
@@ -205,7 +204,7 @@ func (l *Local) RemoveRelease(ctx context.Context, name string) error {
 			return fmt.Errorf("%s uses release %q: restart it with --to-release, or drain it", status.Name, name)
 		}
 	}
-	return errors.Join(os.RemoveAll(l.getPath(releasesDirectoryName, name)), os.RemoveAll(l.getMetadataPath(name)))
+	return errors.Join(statefile.RemoveTree(l.Environment.Files, l.getPath(releasesDirectoryName, name)), statefile.RemoveTree(l.Environment.Files, l.getMetadataPath(name)))
 }
 
 // RemoveReleases deletes the releases that AddRelease has stored. Binaries behind a link stay, since a copy of the
@@ -219,12 +218,12 @@ func (l *Local) RemoveReleases() error {
 	for _, release := range releases {
 		if l.WasAdded(release) {
 			patterns = append(patterns, regexp.QuoteMeta(release.Name), regexp.QuoteMeta(filepath.Base(l.getMetadataPath(release.Name))))
-			if err := os.RemoveAll(l.getMetadataPath(release.Name)); err != nil {
+			if err := statefile.RemoveTree(l.Environment.Files, l.getMetadataPath(release.Name)); err != nil {
 				return err
 			}
 		}
 	}
-	return statefile.RemoveMatchingOrUnlink(l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
+	return statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.getPath(releasesDirectoryName), strings.Join(patterns, "|"))
 }
 
 // WasAdded tells a release from a file of the user's. The first release stored no metadata.
@@ -240,14 +239,12 @@ func (l *Local) CallRelease(ctx context.Context, name string, arguments []string
 	if err := errors.Join(releaseErr, encodingErr); err != nil {
 		return err
 	}
-	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, binaryPath, slices.Concat(arguments, []string{"--dir", l.options.RootDirectory})...)
-	command.Stdin, command.Stderr = bytes.NewReader(input), &stderr
-	output, err := command.Output()
-	if err != nil {
+	var stdout, stderr bytes.Buffer
+	arguments = slices.Concat([]string{binaryPath}, arguments, []string{"--dir", l.options.RootDirectory})
+	if err := l.Environment.RunProgram(ctx, arguments, bytes.NewReader(input), &stdout, &stderr); err != nil {
 		return fmt.Errorf("release %q failed (%w): %.*s", name, err, maxReasonLength, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return json.Unmarshal(output, response)
+	return json.Unmarshal(stdout.Bytes(), response)
 }
 
 // SetRelease selects the release of a node's next starts.

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -30,15 +29,15 @@ func (l *Local) resyncNode(ctx context.Context, current *record, request ActionR
 	if err := l.checkHistoryIsCopied(current, request.Preconditions.Copies); err != nil {
 		return err
 	}
-	if err := store.DeleteState(vfs.OS{}, current.DataDirectory); err != nil {
+	if err := store.DeleteState(l.Environment.Files, current.DataDirectory); err != nil {
 		return err
 	}
 	if slices.Contains(request.Resync.ForkedNames, current.Name) {
-		if err := store.QuarantineHistory(vfs.OS{}, current.DataDirectory); err != nil {
+		if err := store.QuarantineHistory(l.Environment.Files, current.DataDirectory); err != nil {
 			return err
 		}
 	}
-	if err := statefile.RemoveMatching(current.DataDirectory, nodeFilePattern); err != nil {
+	if err := statefile.RemoveMatching(l.Environment.Files, current.DataDirectory, nodeFilePattern); err != nil {
 		return err
 	}
 	return l.replaceInstance(current, found, label.Format)

@@ -14,7 +14,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -97,7 +97,7 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 	for _, fault := range current.LinkFaults {
 		status.LinkFaults = append(status.LinkFaults, fault.String())
 	}
-	switch state, err := current.Process.Inspect(); state {
+	switch state, err := l.Environment.Inspect(current.Process); state {
 	case process.Unknown:
 		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:

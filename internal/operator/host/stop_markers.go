@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -39,7 +40,7 @@ func (l *Local) markAbsentInstances(name string, instances []chain.InstanceID) e
 	current, recordErr := l.readRecord(name)
 	for _, instance := range instances {
 		if err == nil && (recordErr != nil || current.Instance != instance) {
-			err = stopMarker{directory, instance}.write()
+			err = stopMarker{directory, instance, l.Environment}.write()
 		}
 	}
 	return err
@@ -61,12 +62,15 @@ func (r *record) applyStopMarker() bool {
 type stopMarker struct {
 	nodeDirectory string
 	instance      chain.InstanceID
+	environment   process.Environment
 }
 
-func (r *record) getStopMarker() stopMarker { return stopMarker{r.directory, r.Instance} }
+func (r *record) getStopMarker() stopMarker {
+	return stopMarker{r.directory, r.Instance, r.environment}
+}
 
 func (m stopMarker) write() error {
-	writeFile := func(path string) error { return statefile.Write(path, nil) }
+	writeFile := func(path string) error { return statefile.Write(m.environment.Files, path, nil) }
 	volatileErr := m.usePath(volatileMarkerParent, writeFile)
 	if err := m.usePath(durableMarkerParent, writeFile); err != nil {
 		return fmt.Errorf("it has stopped, but no disk of its host can record that, so repeat the command after a reboot: %w", errors.Join(err, volatileErr))
@@ -84,12 +88,12 @@ func (m stopMarker) exists() bool {
 
 // remove ignores failures, after which only a command starts the node.
 func (m stopMarker) remove() {
-	_, _ = m.usePath(durableMarkerParent, os.Remove), m.usePath(volatileMarkerParent, os.Remove)
+	_, _ = m.usePath(durableMarkerParent, m.environment.Files.Remove), m.usePath(volatileMarkerParent, m.environment.Files.Remove)
 }
 
 // usePath calls use with the path of the marker's file below parent.
 func (m stopMarker) usePath(parent string, use func(path string) error) error {
-	directory, err := openPrivateDirectory([]string{parent}, "snownet-stops-"+strconv.Itoa(os.Getuid()))
+	directory, err := openPrivateDirectory([]string{m.environment.RootPrefix + parent}, "snownet-stops-"+strconv.Itoa(os.Getuid()))
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -32,7 +31,7 @@ func listUnrecordedDirectories(_ context.Context, local *Local, _ struct{}) (fou
 	}
 	for _, entry := range entries {
 		name, dataDirectory := entry.Name(), local.getPath(nodesDirectoryName, entry.Name(), dataDirectoryName)
-		if _, err := local.readRecord(name); errors.Is(err, fs.ErrNotExist) && label.Observe(vfs.OS{}, dataDirectory).MayHaveFiles() {
+		if _, err := local.readRecord(name); errors.Is(err, fs.ErrNotExist) && label.Observe(local.Environment.Files, dataDirectory).MayHaveFiles() {
 			found = append(found, UnrecordedDirectory{name, checkHistoryIsEmpty(dataDirectory) != nil, hasStoredArchiveRole(dataDirectory, name)})
 		}
 	}

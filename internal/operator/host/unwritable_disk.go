@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // runMarkerFileName is deleted to clear record.ShouldRun if the record cannot be written. A file system
@@ -18,15 +16,15 @@ const runMarkerFileName = "should-run"
 // createRunMarker ignores a failure, because a node can run without the marker.
 func (r *record) createRunMarker() {
 	path := r.getPath(runMarkerFileName)
-	r.HasRunMarker = statefile.Exists(path) || statefile.Write(path, nil) == nil
+	r.HasRunMarker = statefile.Exists(path) || statefile.Write(r.environment.Files, path, nil) == nil
 }
 
 // recordStop durably clears r.ShouldRun.
 func (r *record) recordStop() error {
 	r.ShouldRun = false
 	err := r.write()
-	if err != nil && r.HasRunMarker && os.Remove(r.getPath(runMarkerFileName)) == nil {
-		return vfs.OS{}.SyncDirectory(r.directory)
+	if err != nil && r.HasRunMarker && r.environment.Files.Remove(r.getPath(runMarkerFileName)) == nil {
+		return r.environment.Files.SyncDirectory(r.directory)
 	}
 	return err
 }
@@ -40,7 +38,7 @@ var ListUnwritableTask = Task[[]string, []string]{Name: "list-unwritable", Run: 
 		}
 		err = errors.Join(err, local.runNodeLocked(ctx, name, func(current *record) error {
 			probePath := current.getPath(".write-probe")
-			if errors.Join(os.WriteFile(probePath, nil, 0o600), os.Remove(probePath), current.write()) != nil {
+			if errors.Join(statefile.WriteUnsynced(local.Environment.Files, probePath, nil), local.Environment.Files.Remove(probePath), current.write()) != nil {
 				unwritable = append(unwritable, name)
 			}
 			return nil

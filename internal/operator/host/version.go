@@ -1,15 +1,16 @@
 package host
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"runtime"
 	"runtime/debug"
 
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 const programName = "snownet"
@@ -37,13 +38,13 @@ func GetProgramVersion() ProgramVersion {
 }
 
 // ReadProgramVersion runs the binary at the absolute binaryPath, and fails unless it is snownet.
-func ReadProgramVersion(ctx context.Context, binaryPath string) (version ProgramVersion, err error) {
-	output, err := exec.CommandContext(ctx, binaryPath, "version", "--json").Output()
-	if err != nil {
+func ReadProgramVersion(ctx context.Context, processes process.Table, binaryPath string) (version ProgramVersion, err error) {
+	var output bytes.Buffer
+	if err := processes.RunProgram(ctx, []string{binaryPath, "version", "--json"}, nil, &output, nil); err != nil {
 		return ProgramVersion{}, fmt.Errorf("%s is not a snownet binary for this machine: %w", binaryPath, err)
 	}
-	if json.Unmarshal(output, &version) != nil || version.Program != programName {
-		return ProgramVersion{}, fmt.Errorf("%s is not a snownet binary: 'version --json' printed %.80q", binaryPath, output)
+	if json.Unmarshal(output.Bytes(), &version) != nil || version.Program != programName {
+		return ProgramVersion{}, fmt.Errorf("%s is not a snownet binary: 'version --json' printed %.80q", binaryPath, output.Bytes())
 	}
 	version.PeerProtocol = cmp.Or(version.PeerProtocol, 1) // The first release does not print it.
 	return version, nil

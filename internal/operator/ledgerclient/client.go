@@ -34,11 +34,14 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
 // Network is the part of a *cluster.Network that this package uses.
 type Network interface {
+	GetEnvironment() process.Environment
 	GetDirectory() string
 	GetGenesis() (*chain.Genesis, error)
 	GetAccountSeed() (keys.Seed, error)
@@ -68,7 +71,7 @@ type Client struct {
 
 	network    Network
 	httpClient *http.Client
-	// poolHTTPClient replaces the default HTTP client in openPool unless it is nil.
+	// poolHTTPClient carries the streams of openPool.
 	poolHTTPClient *http.Client
 	// leaseTimeoutOverride replaces leaseTimeout unless it is 0.
 	leaseTimeoutOverride time.Duration
@@ -91,9 +94,10 @@ func New(network Network) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := inventory.NewHTTPClient(concurrentLookups)
+	httpClient := inventory.NewHTTPClient(network.GetEnvironment().Transport, concurrentLookups)
 	httpClient.Transport = idleTransport{httpClient.Transport}
 	c := &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}
+	c.poolHTTPClient = httpclient.NewWithDialer(&http.Transport{DisableKeepAlives: true, DisableCompression: true}, network.GetEnvironment().Transport)
 	return c, c.loadPositions()
 }
 
@@ -240,5 +244,5 @@ func (c *Client) runLocked(ctx context.Context, run func() error) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 	defer cancel()
-	return statefile.RunDirectoryLocked(ctx, c.getLeaseDirectory(), run)
+	return statefile.RunDirectoryLocked(ctx, c.network.GetEnvironment().Files, c.getLeaseDirectory(), run)
 }

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 var payment = chain.Payment{From: 1, To: 2, Amount: 250}
@@ -56,7 +57,7 @@ func TestHeightThatRelease1RecordedHolds(t *testing.T) {
 	network, ledger := startNetwork(t)
 	network.AcceptBlock()
 	record := fmt.Sprintf(`{"version": 1, "genesis_hash": %q, "pending_since": "2027-01-01T00:00:00Z", "answered_height": 2}`, ledger.Genesis.Hash)
-	require.NoError(t, statefile.Write(ledger.getLeasePath("0.json"), []byte(record)))
+	require.NoError(t, statefile.Write(vfs.OS{}, ledger.getLeasePath("0.json"), []byte(record)))
 	_, err := ledger.OpenReader(cancelSoon(t))
 	require.Error(t, err)
 	network.AcceptBlock()

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // Only the directory that imported customers has their names. So the agents that keep the leases also store the
@@ -31,12 +32,12 @@ var CustomerAccountsTask = host.Task[customerAccounts, customerAccounts]{
 		if err := local.CheckNetwork(added.GenesisHash); err != nil {
 			return added, err
 		}
-		return addCustomerAccounts(ctx, local.GetGenesisDirectory(), added)
+		return addCustomerAccounts(ctx, local.Environment.Files, local.GetGenesisDirectory(), added)
 	},
 }
 
 // addCustomerAccounts returns the union of added and the set in directory, which it stores if that has grown.
-func addCustomerAccounts(ctx context.Context, directory string, added customerAccounts) (customerAccounts, error) {
+func addCustomerAccounts(ctx context.Context, files vfs.FileSystem, directory string, added customerAccounts) (customerAccounts, error) {
 	path := filepath.Join(directory, CustomerAccountsFileName)
 	mergeStored := func() (hasGrown bool, err error) {
 		stored, err := statefile.ReadJSON[customerAccounts](path)
@@ -48,14 +49,14 @@ func addCustomerAccounts(ctx context.Context, directory string, added customerAc
 	}
 	hasGrown, err := mergeStored()
 	if hasGrown {
-		if err := statefile.MakeDirectory(directory); err != nil {
+		if err := files.MakeDirectory(directory); err != nil {
 			return added, err
 		}
-		err = statefile.RunDirectoryLocked(ctx, directory, func() error {
+		err = statefile.RunDirectoryLocked(ctx, files, directory, func() error {
 			if hasGrown, err := mergeStored(); !hasGrown {
 				return err
 			}
-			return statefile.WriteJSON(path, added)
+			return statefile.WriteJSON(files, path, added)
 		})
 	}
 	return added, err
@@ -65,7 +66,7 @@ func addCustomerAccounts(ctx context.Context, directory string, added customerAc
 // the agents store, and returns that set. It leaves out an agent that does not answer.
 func (c *Client) ExchangeCustomerAccounts(ctx context.Context, named accountset.Set) (accountset.Set, error) {
 	directory := filepath.Join(c.network.GetDirectory(), host.GenesisDirectoryName)
-	known, knownErr := addCustomerAccounts(ctx, directory, customerAccounts{c.Genesis.Hash, named})
+	known, knownErr := addCustomerAccounts(ctx, c.network.GetEnvironment().Files, directory, customerAccounts{c.Genesis.Hash, named})
 	records, hostsErr := c.network.ListHosts()
 	if err := errors.Join(knownErr, hostsErr); err != nil {
 		return nil, err
@@ -73,6 +74,6 @@ func (c *Client) ExchangeCustomerAccounts(ctx context.Context, named accountset.
 	for _, response := range callHosts(ctx, c, selectLeaseHosts(records), CustomerAccountsTask, known) {
 		known.Accounts = known.Accounts.Union(response.Accounts)
 	}
-	known, err := addCustomerAccounts(ctx, directory, known)
+	known, err := addCustomerAccounts(ctx, c.network.GetEnvironment().Files, directory, known)
 	return known.Accounts, err
 }

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // testNetwork is an apitest.Network as a one-machine network's directory shows it.
@@ -59,4 +60,8 @@ func (n *testNetwork) GetStatus(context.Context, cluster.Selector) (*cluster.Rep
 		report.Nodes = append(report.Nodes, inventory.NodeStatus{Node: node, Health: status.Health, Detail: &status})
 	}
 	return report, err
+}
+
+func (*testNetwork) GetEnvironment() process.Environment {
+	return process.Environment{}.ApplyDefaults()
 }

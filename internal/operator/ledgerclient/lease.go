@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -191,7 +192,7 @@ func (l *Lease) register(ctx context.Context) (abandoned []*Lease, err error) {
 
 // createFile writes and locks the file of l. It must run inside runLocked.
 func (l *Lease) createFile() error {
-	if err := statefile.WriteJSON(l.getPath(leaseExtension), l.record); err != nil {
+	if err := statefile.WriteJSON(vfs.OS{}, l.getPath(leaseExtension), l.record); err != nil {
 		return err
 	}
 	_, err := l.tryLock()

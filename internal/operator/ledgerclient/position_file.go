@@ -70,7 +70,7 @@ func (c *Client) readPositionRecord() (positionRecord, error) {
 
 func (c *Client) writePositionRecord(record positionRecord) error {
 	record.Version, record.GenesisHash = positionVersion, c.Genesis.Hash
-	return statefile.WriteJSON(c.getLeasePath(positionFileName), record)
+	return statefile.WriteJSON(c.network.GetEnvironment().Files, c.getLeasePath(positionFileName), record)
 }
 
 // updatePositionRecord writes the record if change alters its positions.

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // startPaidNetwork returns a network at height 4 whose block 2 has accepted payment.
@@ -89,7 +90,7 @@ func TestAcknowledgementAcceptsAnUnprovenChainButNoStalledOne(t *testing.T) {
 	requireAcknowledgement(t, directory, shorter, ancestry.Unknown)
 	requireBalance(t, openCommand(t, directory, shorter), payment.To, apitest.OpeningBalance)
 
-	require.NoError(t, statefile.Write(ledger.getLeasePath(positionFileName), []byte("{")))
+	require.NoError(t, statefile.Write(vfs.OS{}, ledger.getLeasePath(positionFileName), []byte("{")))
 	_, err = New(&testNetwork{Network: shorter, directory: directory})
 	require.ErrorContains(t, err, "snownet acknowledge")
 	requireAcknowledgement(t, directory, shorter, ancestry.Unknown)
@@ -175,7 +176,7 @@ func TestHeightRecordIsMigrated(t *testing.T) {
 	network, ledger := startNetwork(t)
 	for name, fields := range map[string]string{"0.json": `"answered_height": 900`, "height.json": `"epoch": 1, "answer_epoch": 2, "answered_height": 500, "dropped_count": 480`} {
 		record := fmt.Sprintf(`{"version": 1, "genesis_hash": %q, %s}`, network.Genesis.Hash, fields)
-		require.NoError(t, statefile.Write(ledger.getLeasePath(name), []byte(record)))
+		require.NoError(t, statefile.Write(vfs.OS{}, ledger.getLeasePath(name), []byte(record)))
 	}
 	answered, err := ledger.ReadAnsweredBlock()
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -58,7 +59,7 @@ func (l *Lease) writeRefundable(payments []client.Payment) error {
 	if len(payments) == 0 {
 		return os.RemoveAll(l.getPath(refundsExtension))
 	}
-	return statefile.WriteJSON(l.getPath(refundsExtension), payments)
+	return statefile.WriteJSON(vfs.OS{}, l.getPath(refundsExtension), payments)
 }
 
 // Refund pays back what the accepted ones among the refundable payments have moved. It counts outcomes

@@ -49,10 +49,10 @@ var UnfinishedReplaysTask = host.Task[unfinishedReplaysRequest, *unfinishedRepla
 
 func updateUnfinishedReplays(ctx context.Context, local *host.Local, request unfinishedReplaysRequest) (*unfinishedReplays, error) {
 	directory, updated := local.GetGenesisDirectory(), &unfinishedReplays{GenesisHash: request.GenesisHash}
-	if err := cmp.Or(local.CheckNetwork(request.GenesisHash), statefile.MakeDirectory(directory)); err != nil {
+	if err := cmp.Or(local.CheckNetwork(request.GenesisHash), local.Environment.Files.MakeDirectory(directory)); err != nil {
 		return nil, err
 	}
-	return updated, statefile.RunDirectoryLocked(ctx, directory, func() error {
+	return updated, statefile.RunDirectoryLocked(ctx, local.Environment.Files, directory, func() error {
 		path := filepath.Join(directory, unfinishedReplaysFileName)
 		stored, err := statefile.ReadJSON[unfinishedReplays](path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -65,7 +65,7 @@ func updateUnfinishedReplays(ctx context.Context, local *host.Local, request unf
 		} else if len(updated.Replays) == len(stored.Replays) {
 			return nil
 		}
-		return statefile.WriteJSON(path, updated)
+		return statefile.WriteJSON(local.Environment.Files, path, updated)
 	})
 }
 
@@ -79,7 +79,7 @@ func (c *Client) ExchangeReplays(ctx context.Context, replay UnfinishedReplay) (
 	}
 	addresses := selectLeaseHosts(records)
 	if len(addresses) == 0 {
-		stored, err := updateUnfinishedReplays(ctx, host.NewLocal(host.Options{RootDirectory: c.network.GetDirectory()}), request)
+		stored, err := updateUnfinishedReplays(ctx, host.NewLocal(host.Options{RootDirectory: c.network.GetDirectory(), Environment: c.network.GetEnvironment()}), request)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -17,7 +17,6 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // StageFunc calls a task on sourceHost that runs Stage for the node sourceName.
@@ -27,7 +26,7 @@ type StageFunc func(ctx context.Context, sourceHost host.Host, sourceName string
 // installation can still be repeated.
 func FillNetwork(ctx context.Context, network *cluster.Network, stage StageFunc, recordInstalled func() error) (report *Report, err error) {
 	// The lock file is in the genesis directory so that it is deleted with the network.
-	lock, err := vfs.OS{}.Lock(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName, "generate.lock"))
+	lock, err := network.Environment.Files.Lock(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName, "generate.lock"))
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
@@ -14,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -60,7 +58,7 @@ func getStagingPath(local *host.Local) string {
 }
 
 func removeStaging(_ context.Context, local *host.Local, _ struct{}) (struct{}, error) {
-	return struct{}{}, os.RemoveAll(getStagingPath(local))
+	return struct{}{}, statefile.RemoveTree(local.Environment.Files, getStagingPath(local))
 }
 
 // WriteFunc stores a chain in the empty store staged: its history, and its end by StoreHead.
@@ -78,7 +76,7 @@ func Stage(ctx context.Context, local *host.Local, sourceName string, neededByte
 			return err
 		case !response.IsResumed:
 			if err := writeStaging(local, neededBytes, write); err != nil {
-				return errors.Join(err, os.RemoveAll(staging))
+				return errors.Join(err, statefile.RemoveTree(local.Environment.Files, staging))
 			}
 		case !statefile.Exists(staging):
 			return fmt.Errorf("%s already holds a chain: run 'snownet up', or 'snownet down --delete' first", sourceName)
@@ -92,23 +90,23 @@ func Stage(ctx context.Context, local *host.Local, sourceName string, neededByte
 func writeStaging(local *host.Local, neededBytes int64, write WriteFunc) error {
 	staging := getStagingPath(local)
 	genesis, err := local.ReadGenesis()
-	if err := errors.Join(err, os.RemoveAll(staging)); err != nil {
+	if err := errors.Join(err, statefile.RemoveTree(local.Environment.Files, staging)); err != nil {
 		return err
 	}
-	freeBytes, err := vfs.OS{}.GetFreeBytes(filepath.Dir(staging))
+	freeBytes, err := local.Environment.Files.GetFreeBytes(filepath.Dir(staging))
 	if err != nil {
 		return err
 	}
 	if neededBytes > freeBytes {
 		return fmt.Errorf("the chain needs about %d MiB, and %s has %d MiB free", neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
 	}
-	return store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) error { return write(staged, genesis) })
+	return store.Use(staging, store.Options{Files: local.Environment.Files, Archive: true}, func(staged *store.Store) error { return write(staged, genesis) })
 }
 
 // shareStagedHead writes the staged snapshot to a shared file, which other hosts can copy.
 func shareStagedHead(ctx context.Context, local *host.Local) (head Head, err error) {
 	staging := getStagingPath(local)
-	err = store.Use(staging, store.Options{Archive: true}, func(staged *store.Store) (err error) {
+	err = store.Use(staging, store.Options{Files: local.Environment.Files, Archive: true}, func(staged *store.Store) (err error) {
 		replayErr := staged.Log.Replay(func(record chain.Record) error {
 			if record.Kind == chain.BlockRecord {
 				head.Tail = append(head.Tail, record.Block.Bytes())
@@ -176,7 +174,7 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 				return fmt.Errorf("it holds another chain, which ends with block %d (%s)", height, id)
 			}
 			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
-			err := store.Use(dataDirectory, store.Options{Archive: true}, func(target *store.Store) error {
+			err := store.Use(dataDirectory, store.Options{Files: local.Environment.Files, Archive: true}, func(target *store.Store) error {
 				return StoreHead(target, encodedState, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {

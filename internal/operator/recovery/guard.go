@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 // resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
@@ -67,6 +68,7 @@ func (g quorumGuard) addReplacedDisks(roster []chain.Validator, intactKeys []cha
 // quorumGuard keeps a new epoch from starting beside a chain that is still running.
 type quorumGuard struct {
 	inventory.Inventory
+	dialer         httpclient.Dialer
 	genesisHash    chain.Hash
 	destroyedNodes []string
 	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.

@@ -138,7 +138,7 @@ func TestEpochIsNotBuiltOnTheSnapshotOfAFaultyRelease(t *testing.T) {
 }
 
 func TestNodeTakesOneAnnouncementForEachEpoch(t *testing.T) {
-	epochs, err := lineage.Open(t.TempDir(), "n0", chain.Hash{})
+	epochs, err := lineage.Open(vfs.OS{}, t.TempDir(), "n0", chain.Hash{})
 	require.NoError(t, err)
 	require.NoError(t, recordAnnouncement(epochs, announcement{Start: lineage.Start{Epoch: 1, Height: 5}}))
 	require.ErrorContains(t, recordAnnouncement(epochs, announcement{Start: lineage.Start{Epoch: 1, Height: 5}}), "another recovery")

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 const (
@@ -42,7 +43,7 @@ var (
 
 // ServeTip reads one request, and writes the result of Disk.ComputeTip for a node under
 // rootDirectory. The calling process keeps that node stopped.
-func ServeTip(rootDirectory string, input io.Reader, output io.Writer) error {
+func ServeTip(environment process.Environment, rootDirectory string, input io.Reader, output io.Writer) error {
 	var request releaseRequest
 	if err := json.NewDecoder(input).Decode(&request); err != nil {
 		return fmt.Errorf("decode the request: %w", err)
@@ -50,7 +51,7 @@ func ServeTip(rootDirectory string, input io.Reader, output io.Writer) error {
 	if request.Version != releaseRequestVersion {
 		return fmt.Errorf("the request has format version %d, expected %d", request.Version, releaseRequestVersion)
 	}
-	local := host.NewLocal(host.Options{RootDirectory: rootDirectory})
+	local := host.NewLocal(host.Options{RootDirectory: rootDirectory, Environment: environment})
 	return useNodeDisk(local, request.Name, func(disk *Disk) error {
 		accounts, err := local.ReadAccounts(disk.genesis)
 		if err != nil {

@@ -112,7 +112,7 @@ func acceptOnNode(disk *Disk, local *host.Local, request diskRequest) error {
 	if err := disk.AcceptBlocks(blocks); err != nil || request.PlanEpoch == nil {
 		return err
 	}
-	return lineage.RemoveVerdict(dataDirectory) // A survivor's chain is the network's.
+	return lineage.RemoveVerdict(local.Environment.Files, dataDirectory) // A survivor's chain is the network's.
 }
 
 // newStoreTask returns a task that calls run with the Store of a node, which cannot start meanwhile.
@@ -165,7 +165,7 @@ func useNodeStore(local *host.Local, name string, use func(*store.Store) error) 
 	if err := cmp.Or(directoryErr, lineageErr); err != nil {
 		return err
 	}
-	return useStore(dataDirectory, store.Options{MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {
+	return useStore(dataDirectory, store.Options{Files: local.Environment.Files, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {
 		if epochs.IsRetired(opened.GetIdentity()) {
 			if _, err := opened.Log.ReplaceIdentity(); err != nil {
 				return err

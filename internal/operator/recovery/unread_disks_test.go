@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestDrainedNodeOnASilentHostIsAnUnreadDisk(t *testing.T) {
@@ -47,7 +48,7 @@ func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
 	require.NoError(t, local.Install(t.Context(), host.Installation{Genesis: newTestNetwork(t, 1).genesis.Bytes()}))
 	nodeDirectory := filepath.Join(rootDirectory, "nodes", "n0")
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Join(nodeDirectory, "data"), 0o700),
-		statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "instance": chain.NewInstanceID()})))
+		statefile.WriteJSON(vfs.OS{}, filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "instance": chain.NewInstanceID()})))
 	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "may be unmounted")
 
 	_, err := announceTask.Call(t.Context(), local, announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}})
@@ -69,15 +70,15 @@ func TestNoEpochStartsBesideADestroyedQuorumWithUnreadableRecords(t *testing.T) 
 func TestNodeOnAHostWithoutItsGenesisRecordsTheEpochOrFails(t *testing.T) {
 	rootDirectory, genesisHash := t.TempDir(), newTestNetwork(t, 1).genesis.Hash
 	local, nodeDirectory := host.NewLocal(host.Options{RootDirectory: rootDirectory}), filepath.Join(rootDirectory, "nodes", "n0")
-	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), statefile.WriteJSON(filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0"})))
+	require.NoError(t, errors.Join(os.MkdirAll(nodeDirectory, 0o700), statefile.WriteJSON(vfs.OS{}, filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0"})))
 	request := announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}}
 	_, err := announceTask.Call(t.Context(), local, request)
 	require.Error(t, err, "no file has the genesis hash")
 
-	require.NoError(t, statefile.WriteJSON(filepath.Join(nodeDirectory, "node.json"), nodeconfig.Config{GenesisHash: genesisHash}))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(nodeDirectory, "node.json"), nodeconfig.Config{GenesisHash: genesisHash}))
 	_, err = announceTask.Call(t.Context(), local, request)
 	require.NoError(t, err)
-	epochs, err := lineage.Open(nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), "n0"), "n0", genesisHash)
+	epochs, err := lineage.Open(vfs.OS{}, nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), "n0"), "n0", genesisHash)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, epochs.GetRecord().Epoch)
 }

@@ -11,8 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -25,15 +26,18 @@ const (
 // File stores a Table as JSON that is padded with spaces, and is its own lock. It is rewritten in
 // place, so that commands work on a full disk. It is never synced: a power loss ends every command,
 // so contents that cannot be decoded stand for an empty table.
-type File struct{ Path string }
+type File struct {
+	Path        string
+	Environment process.Environment
+}
 
 // Read returns the table. It creates no file.
 func (f File) Read() (table *Table, err error) {
 	if !statefile.Exists(f.Path) {
-		return decodeTable(nil)
+		return f.decodeTable(nil)
 	}
 	err = f.runLocked(func(stored []byte) error {
-		table, err = decodeTable(stored)
+		table, err = f.decodeTable(stored)
 		return err
 	})
 	return table, err
@@ -43,7 +47,7 @@ func (f File) Read() (table *Table, err error) {
 // or a node.
 func (f File) Update(change func(*Table) error) error {
 	return f.runLocked(func(stored []byte) error {
-		table, err := decodeTable(stored)
+		table, err := f.decodeTable(stored)
 		if err != nil {
 			return err
 		}
@@ -61,7 +65,7 @@ func (f File) Update(change func(*Table) error) error {
 func (f File) runLocked(run func(stored []byte) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	return statefile.RunLocked(ctx, f.Path, func() error {
+	return statefile.RunLocked(ctx, f.Environment.Files, f.Path, func() error {
 		stored, err := os.ReadFile(f.Path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -72,13 +76,13 @@ func (f File) runLocked(run func(stored []byte) error) error {
 
 // overwrite extends the padding first, so that a full disk leaves the previous table intact.
 func (f File) overwrite(encoded []byte, storedBytes int) error {
-	file, err := os.OpenFile(f.Path, os.O_WRONLY, 0)
+	file, err := f.Environment.Files.Open(f.Path, vfs.ReadWrite)
 	if err != nil {
 		return err
 	}
 	padded := bytes.Repeat([]byte{' '}, max(storedBytes, (len(encoded)/allocationBytes+1)*allocationBytes))
 	if storedBytes == 0 {
-		statefile.DisableCopyOnWrite(file)
+		statefile.DisableCopyOnWrite(f.Path)
 	}
 	if _, err = file.WriteAt(padded[storedBytes:], int64(storedBytes)); err == nil {
 		copy(padded, encoded)
@@ -88,7 +92,7 @@ func (f File) overwrite(encoded []byte, storedBytes int) error {
 }
 
 // decodeTable leaves out the commands whose process has exited.
-func decodeTable(stored []byte) (*Table, error) {
+func (f File) decodeTable(stored []byte) (*Table, error) {
 	table := &Table{}
 	if json.Unmarshal(bytes.TrimRight(stored, " "), table) != nil || table.Version == 0 || slices.Contains(table.Commands, nil) {
 		table = &Table{Version: formatVersion}
@@ -102,7 +106,7 @@ func decodeTable(stored []byte) (*Table, error) {
 	hasExited := map[process.Identity]bool{}
 	table.RemoveCommands(func(command *Command) bool {
 		if _, isKnown := hasExited[command.Process]; !isKnown {
-			hasExited[command.Process] = command.Process.GetState() == process.Exited
+			hasExited[command.Process] = f.Environment.GetState(command.Process) == process.Exited
 		}
 		return hasExited[command.Process]
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 func addCommand(t *testing.T, file File, owner process.Identity, kind Kind, names ...string) {
@@ -35,9 +35,9 @@ func listIntents(t *testing.T, file File, sequence uint64) (intents []inventory.
 }
 
 func TestObservationIsStaleForNodesThatChangedMeanwhile(t *testing.T) {
-	file := File{filepath.Join(t.TempDir(), "reservations.json")}
-	addCommand(t, file, process.IdentifySelf(), Delete, "n0")
-	addCommand(t, file, process.IdentifySelf(), Kill, "n0", "n1")
+	file := File{filepath.Join(t.TempDir(), "reservations.json"), process.Environment{}.ApplyDefaults()}
+	addCommand(t, file, process.OS{}.IdentifySelf(), Delete, "n0")
+	addCommand(t, file, process.OS{}.IdentifySelf(), Kill, "n0", "n1")
 	require.Equal(t, []inventory.Intent{inventory.IntentDelete, inventory.IntentStop, ""}, listIntents(t, file, 0))
 
 	var sequence uint64
@@ -71,7 +71,7 @@ func TestCommandSeesOnlyTheReservationsOfOthers(t *testing.T) {
 }
 
 func TestReservationsEndWithTheirProcess(t *testing.T) {
-	file := File{filepath.Join(t.TempDir(), "reservations.json")}
+	file := File{filepath.Join(t.TempDir(), "reservations.json"), process.Environment{}.ApplyDefaults()}
 	addCommand(t, file, process.Identity{PID: os.Getpid(), StartTime: "an earlier start time"}, Delete, "n0")
 	table, err := file.Read()
 	require.NoError(t, err)
@@ -80,12 +80,12 @@ func TestReservationsEndWithTheirProcess(t *testing.T) {
 }
 
 func TestFileIsRewrittenInPlaceAndSurvivesDamage(t *testing.T) {
-	file := File{filepath.Join(t.TempDir(), "reservations.json")}
+	file := File{filepath.Join(t.TempDir(), "reservations.json"), process.Environment{}.ApplyDefaults()}
 	require.NoError(t, os.WriteFile(file.Path, []byte(`{"version":1,"comm`+"\x00\x00"), 0o600))
-	addCommand(t, file, process.IdentifySelf(), Stop, "n0")
+	addCommand(t, file, process.OS{}.IdentifySelf(), Stop, "n0")
 	before, err := os.Stat(file.Path)
 	require.NoError(t, err)
-	addCommand(t, file, process.IdentifySelf(), Stop, "n2")
+	addCommand(t, file, process.OS{}.IdentifySelf(), Stop, "n2")
 	after, err := os.Stat(file.Path)
 	require.NoError(t, err)
 	require.True(t, os.SameFile(before, after) && before.Size() == after.Size())
@@ -96,7 +96,7 @@ func FuzzDecodeTable(f *testing.F) {
 	f.Add([]byte(`{"version":1,"commands":[{"id":1,"nodes":{"stop":["n0"]}}]}  `))
 	f.Add([]byte(`{"version":1,"commands":[null]}`))
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		if table, err := decodeTable(stored); err == nil {
+		if table, err := (File{Environment: process.Environment{}.ApplyDefaults()}).decodeTable(stored); err == nil {
 			require.Equal(t, formatVersion, table.Version)
 		}
 	})

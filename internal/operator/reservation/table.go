@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/process"
+	"rowena.example/snownet/internal/platform/process"
 )
 
 // maxRecordedReleases bounds Table.ReleasedAt. When it is full, all older observations become stale.

@@ -25,6 +25,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -71,7 +72,7 @@ func (s Seed) Write(path string) error {
 }
 
 // Replace is Write for a file that may exist. It is atomic.
-func (s Seed) Replace(path string) error { return statefile.Write(path, s.encodeFile()) }
+func (s Seed) Replace(path string) error { return statefile.Write(vfs.OS{}, path, s.encodeFile()) }
 
 func (s Seed) encodeFile() []byte { return fmt.Appendf(nil, "%s%x\n", seedFilePrefix, s[:]) }
 

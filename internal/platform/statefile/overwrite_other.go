@@ -2,7 +2,5 @@
 
 package statefile
 
-import "os"
-
 // DisableCopyOnWrite does nothing without Btrfs.
-func DisableCopyOnWrite(*os.File) bool { return false }
+func DisableCopyOnWrite(string) bool { return false }

@@ -6,16 +6,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestReservedFileAndItsSpareEachHaveABlockOnBtrfs(t *testing.T) {
 	defer func() { disableCopyOnWrite = DisableCopyOnWrite }()
-	disableCopyOnWrite = func(file *os.File) bool { // Btrfs accepts the flag only for an empty file.
-		info, err := file.Stat()
+	disableCopyOnWrite = func(path string) bool { // Btrfs accepts the flag only for an empty file.
+		info, err := os.Stat(path)
 		return err == nil && info.Size() == 0
 	}
 	path := filepath.Join(t.TempDir(), "state.json")
-	require.NoError(t, WriteJSONReserved(path, 7))
+	require.NoError(t, WriteJSONReserved(vfs.OS{}, path, 7))
 	for _, checkedPath := range []string{path, GetSparePath(path)} {
 		info, err := os.Stat(checkedPath)
 		require.NoError(t, err)

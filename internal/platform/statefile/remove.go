@@ -8,23 +8,25 @@ import (
 	"path/filepath"
 	"regexp"
 	"syscall"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // RemoveMatching deletes the entries of directory whose whole name matches the regular expression
 // namePattern, with the temporary files of their interrupted writes. It then deletes directory, if
 // that is empty. A missing directory is no error.
-func RemoveMatching(directory, namePattern string) error {
-	return removeMatching(directory, namePattern, false)
+func RemoveMatching(files vfs.FileSystem, directory, namePattern string) error {
+	return removeMatching(files, directory, namePattern, false)
 }
 
 // RemoveMatchingOrUnlink is RemoveMatching, except that if directory is a symbolic link with matching entries,
 // it removes only the link. A copy of the parent directory may still use the target.
-func RemoveMatchingOrUnlink(directory, namePattern string) error {
+func RemoveMatchingOrUnlink(files vfs.FileSystem, directory, namePattern string) error {
 	_, err := os.Readlink(directory)
-	return removeMatching(directory, namePattern, err == nil)
+	return removeMatching(files, directory, namePattern, err == nil)
 }
 
-func removeMatching(directory, namePattern string, shouldUnlink bool) error {
+func removeMatching(files vfs.FileSystem, directory, namePattern string, shouldUnlink bool) error {
 	pattern, err := regexp.Compile(fmt.Sprintf(`^(?:%s|\.(?:%[1]s)[0-9]+)$`, namePattern))
 	if err != nil {
 		return err
@@ -36,40 +38,44 @@ func removeMatching(directory, namePattern string, shouldUnlink bool) error {
 	for _, entry := range entries {
 		if pattern.MatchString(entry.Name()) {
 			if shouldUnlink {
-				return os.Remove(directory)
+				return files.Remove(directory)
 			}
-			err = errors.Join(err, RemoveTree(filepath.Join(directory, entry.Name())))
+			err = errors.Join(err, RemoveTree(files, filepath.Join(directory, entry.Name())))
 		}
 	}
-	_ = syscall.Rmdir(directory) // This fails, as intended, for other files, a mount point or a symbolic link.
+	if info, err := os.Lstat(directory); err == nil && info.IsDir() {
+		_ = files.Remove(directory) // This fails, as intended, for other files or a mount point.
+	}
 	return err
 }
 
 // RemoveTree is os.RemoveAll, except that mount points stay, with the directories that lead to them.
 // The contents of those below path stay too.
-func RemoveTree(path string) error {
-	if info, err := os.Lstat(path); err == nil && info.IsDir() {
-		if err := removeChildren(path, false); err != nil {
+func RemoveTree(files vfs.FileSystem, path string) error {
+	if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil && info.IsDir() {
+		if err := removeChildren(files, path, false); err != nil {
 			return err
 		}
 	}
-	return removeUnlessMounted(path, false)
+	return removeUnlessMounted(files, path, false)
 }
 
 // ResetDirectory deletes what is in the directory at path, and creates it if necessary. Mount points and
 // symbolic links, path included, stay with their contents, so that the same disks are used afterwards.
-func ResetDirectory(path string) error {
-	return errors.Join(removeUnlessMounted(path, true), MakeDirectory(path))
+func ResetDirectory(files vfs.FileSystem, path string) error {
+	return errors.Join(removeUnlessMounted(files, path, true), files.MakeDirectory(path))
 }
 
-func removeUnlessMounted(path string, keepsLinks bool) error {
+func removeUnlessMounted(files vfs.FileSystem, path string, keepsLinks bool) error {
 	if _, err := os.Readlink(path); err == nil && keepsLinks {
 		return nil
 	}
-	err := os.Remove(path) // A mount point fails with EBUSY, even if it is not empty.
+	err := files.Remove(path) // A mount point fails with EBUSY, even if it is not empty.
 	if errors.Is(err, syscall.ENOTEMPTY) {
-		if err = removeChildren(path, keepsLinks); err == nil {
-			err = os.Remove(path)
+		if err = removeChildren(files, path, keepsLinks); err == nil {
+			err = files.Remove(path)
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.ENOTEMPTY) {
@@ -78,10 +84,10 @@ func removeUnlessMounted(path string, keepsLinks bool) error {
 	return err
 }
 
-func removeChildren(directory string, keepsLinks bool) error {
+func removeChildren(files vfs.FileSystem, directory string, keepsLinks bool) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		err = errors.Join(err, removeUnlessMounted(filepath.Join(directory, entry.Name()), keepsLinks))
+		err = errors.Join(err, removeUnlessMounted(files, filepath.Join(directory, entry.Name()), keepsLinks))
 	}
 	return err
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // spareSlack lets a file grow on a full disk.
@@ -29,67 +31,67 @@ func GetSparePath(path string) string {
 // WriteJSONReserved is WriteJSON for a file that must be replaceable on a full disk, because a
 // command that frees space needs it. It keeps a spare file beside it, which needs no new blocks
 // unless the file system always copies on write. The caller excludes other writers of path.
-func WriteJSONReserved(path string, value any) error {
+func WriteJSONReserved(files vfs.FileSystem, path string, value any) error {
 	data, err := encodeJSON(path, value)
 	if err != nil {
 		return err
 	}
 	// The file becomes the spare at the next swap, so it too must be overwritable.
-	if err := Replace(path, 0o600, func(file *os.File) error { return fillOverwritable(file, data) }); IsDiskFull(err) && swapWithSpare(path, data) == nil {
+	err = Replace(files, path, privateMode, func(file Output) error {
+		_, err := file.Write(prepareOverwritable(file.path, data))
+		return err
+	})
+	if IsDiskFull(err) && swapWithSpare(files, path, data) == nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if spare, err := os.Stat(GetSparePath(path)); err != nil || spare.Size() < int64(len(data))+spareSlack/2 {
 		// Without the spare, only a later write to a full disk fails. Its contents are never read.
-		_ = createSpare(GetSparePath(path), len(data)+spareSlack)
+		_ = createSpare(files, GetSparePath(path), len(data)+spareSlack)
 	}
 	return nil
 }
 
-func fillOverwritable(file *os.File, data []byte) error {
-	if disableCopyOnWrite(file) {
-		data = padWithSpaces(data, btrfsBlockSize)
+// prepareOverwritable returns the contents with which the empty file at path can be overwritten on a full disk.
+func prepareOverwritable(path string, data []byte) []byte {
+	if disableCopyOnWrite(path) {
+		return padWithSpaces(data, btrfsBlockSize)
 	}
-	_, err := file.Write(data)
-	return err
+	return data
 }
 
 func padWithSpaces(data []byte, size int) []byte {
 	return append(data, bytes.Repeat([]byte{' '}, max(0, size-len(data)))...)
 }
 
-func createSpare(path string, size int) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+func createSpare(files vfs.FileSystem, path string, size int) error {
+	if err := WriteUnsynced(files, path, nil); err != nil {
 		return err
 	}
-	return errors.Join(fillOverwritable(file, make([]byte, size)), file.Close())
+	return WriteUnsynced(files, path, prepareOverwritable(path, make([]byte, size)))
 }
 
 // swapWithSpare makes the spare file, filled with data, the file at path. The previous file at path
 // becomes the spare. Trailing spaces keep the spare's blocks allocated.
-func swapWithSpare(path string, data []byte) error {
+func swapWithSpare(files vfs.FileSystem, path string, data []byte) error {
 	sparePath := GetSparePath(path)
-	spare, err := os.OpenFile(sparePath, os.O_WRONLY, 0)
+	spare, err := files.Open(sparePath, vfs.ReadWrite)
 	if err != nil {
 		return err
 	}
-	info, err := spare.Stat()
+	size, err := spare.GetSize()
 	if err == nil {
-		_, err = spare.Write(padWithSpaces(data, int(info.Size())))
+		_, err = spare.WriteAt(padWithSpaces(data, int(size)), 0)
 	}
 	if err := errors.Join(err, spare.Sync(), spare.Close()); err != nil {
 		return err
 	}
 	previousPath := sparePath + ".next"
-	_ = os.Remove(previousPath) // An interrupted swap leaves it behind.
-	isLinked := os.Link(path, previousPath) == nil
-	if err := os.Rename(sparePath, path); err != nil {
+	_ = files.Remove(previousPath) // An interrupted swap leaves it behind.
+	isLinked := files.Link(path, previousPath) == nil
+	if err := vfs.RenameDurably(files, sparePath, path); err != nil || !isLinked {
 		return err
 	}
-	if err := syncDirectory(filepath.Dir(path)); err != nil || !isLinked {
-		return err
-	}
-	return os.Rename(previousPath, sparePath)
+	return files.Rename(previousPath, sparePath)
 }

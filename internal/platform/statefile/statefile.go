@@ -1,6 +1,7 @@
 // Package statefile reads and replaces the small files that the launcher and the agent share
 // between processes. A reader sees the old or the new contents, after a power loss too. Files are
-// readable by their owner only.
+// readable by their owner only. Each change goes through a vfs.FileSystem, which must keep its files in the
+// operating system's directories, since they are read from there.
 package statefile
 
 import (
@@ -8,16 +9,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
+	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
-const lockRetryInterval = 5 * time.Millisecond
+const (
+	lockRetryInterval = 5 * time.Millisecond
+	// privateMode is that of every file that package vfs creates.
+	privateMode = 0o600
+)
 
 // ReadJSON decodes the file at path. The error for a missing file matches fs.ErrNotExist.
 func ReadJSON[T any](path string) (T, error) {
@@ -33,12 +40,12 @@ func ReadJSON[T any](path string) (T, error) {
 }
 
 // WriteJSON replaces the file at path with the encoding of value.
-func WriteJSON(path string, value any) error {
+func WriteJSON(files vfs.FileSystem, path string, value any) error {
 	data, err := encodeJSON(path, value)
 	if err != nil {
 		return err
 	}
-	return Write(path, data)
+	return Write(files, path, data)
 }
 
 func encodeJSON(path string, value any) ([]byte, error) {
@@ -50,58 +57,56 @@ func encodeJSON(path string, value any) ([]byte, error) {
 }
 
 // Write replaces the file at path with data.
-func Write(path string, data []byte) error {
-	return Replace(path, 0o600, func(file *os.File) error {
+func Write(files vfs.FileSystem, path string, data []byte) error {
+	return Replace(files, path, privateMode, func(file Output) error {
 		_, err := file.Write(data)
 		return err
 	})
 }
 
-// Replace replaces the file at path with what fill writes, unless fill fails. It creates missing
-// parent directories.
-func Replace(path string, mode os.FileMode, fill func(*os.File) error) error {
-	directory := filepath.Dir(path)
-	if err := MakeDirectory(directory); err != nil {
-		return err
-	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = pending.Cleanup() }()
-	if err := fill(pending.File); err != nil {
-		return err
-	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
+// Output is the new file of a call of Replace.
+type Output struct {
+	io.Writer
+	// Sync makes the bytes that have been written durable.
+	Sync func() error
+	path string
 }
 
-// MakeDirectory creates the directory at path and its missing parents, so that they survive a power loss.
-func MakeDirectory(path string) error {
-	if Exists(path) {
-		return nil
+// Replace replaces the file at path with what fill writes, unless fill fails. It creates missing
+// parent directories. The umask applies to mode. Concurrent calls use different temporary files.
+func Replace(files vfs.FileSystem, path string, mode os.FileMode, fill func(Output) error) error {
+	directory := filepath.Dir(path)
+	if err := files.MakeDirectory(directory); err != nil {
+		return err
 	}
-	parent := filepath.Dir(path)
-	if parent != path {
-		if err := MakeDirectory(parent); err != nil {
+	temporaryPath := filepath.Join(directory, fmt.Sprint(".", filepath.Base(path), rand.Int64()))
+	if mode != privateMode {
+		if err := os.WriteFile(temporaryPath, nil, mode); err != nil {
 			return err
 		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	err := vfs.ReplaceFile(files, path, temporaryPath, func(file vfs.File) error {
+		if err := fill(Output{io.NewOffsetWriter(file, 0), file.Sync, temporaryPath}); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
+	if err != nil {
+		_ = files.Remove(temporaryPath) // It remains only if the rename has failed.
 	}
-	return syncDirectory(parent)
+	return err
 }
 
-// syncDirectory makes the directory's entries durable. A test replaces it.
-var syncDirectory = func(path string) error {
-	directory, err := os.Open(path)
+// WriteUnsynced creates or overwrites the file at path in place. A power loss may drop or tear it.
+func WriteUnsynced(files vfs.FileSystem, path string, data []byte) error {
+	file, err := files.Open(path, vfs.Create)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Truncate(int64(len(data)))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // ReadSecret reads the file at path, unless its mode gives other users access.
@@ -124,19 +129,28 @@ func Exists(path string) bool {
 
 // RunLocked calls run while it holds the exclusive lock at path, which excludes other goroutines
 // and processes. The kernel releases the lock of a process that dies.
-func RunLocked(ctx context.Context, path string, run func() error) error {
-	return runWithLock(ctx, flock.New(path), run)
+func RunLocked(ctx context.Context, files vfs.FileSystem, path string, run func() error) error {
+	return runWithLock(ctx, path, func(path string) (io.Closer, error) {
+		if lock, err := files.LockExisting(path); !errors.Is(err, fs.ErrNotExist) {
+			return lock, err
+		}
+		return files.Lock(path)
+	}, run)
 }
 
 // RunDirectoryLocked is RunLocked on an existing directory itself. Waiting for it creates no file,
 // so run may delete the directory.
-func RunDirectoryLocked(ctx context.Context, directory string, run func() error) error {
-	return runWithLock(ctx, flock.New(directory, flock.SetFlag(os.O_RDONLY)), run)
+func RunDirectoryLocked(ctx context.Context, files vfs.FileSystem, directory string, run func() error) error {
+	return runWithLock(ctx, directory, files.LockExisting, run)
 }
 
-func runWithLock(ctx context.Context, lock *flock.Flock, run func() error) error {
-	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
-		return fmt.Errorf("lock %s: %w", lock.Path(), err)
+func runWithLock(ctx context.Context, path string, tryLock func(path string) (io.Closer, error), run func() error) error {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, lockRetryInterval) {
+		if lock, err := tryLock(path); err == nil {
+			return errors.Join(run(), lock.Close())
+		} else if !errors.Is(err, vfs.ErrLocked) {
+			return fmt.Errorf("lock %s: %w", path, err)
+		}
 	}
-	return errors.Join(run(), lock.Unlock())
+	return fmt.Errorf("lock %s: %w", path, ctx.Err())
 }

@@ -2,11 +2,14 @@ package statefile
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestLockedUpdatesAreNotLost(t *testing.T) {
@@ -15,9 +18,9 @@ func TestLockedUpdatesAreNotLost(t *testing.T) {
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			err := RunLocked(t.Context(), path+".lock", func() error {
+			err := RunLocked(t.Context(), vfs.OS{}, path+".lock", func() error {
 				count, _ := ReadJSON[int](path)
-				return WriteJSON(path, count+1)
+				return WriteJSON(vfs.OS{}, path, count+1)
 			})
 			if err != nil {
 				t.Error(err)
@@ -32,12 +35,12 @@ func TestLockedUpdatesAreNotLost(t *testing.T) {
 
 func TestFailedReplaceKeepsTheFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "value.json")
-	if err := WriteJSON(path, "old"); err != nil {
+	if err := WriteJSON(vfs.OS{}, path, "old"); err != nil {
 		t.Fatal(err)
 	}
 	errFill := errors.New("fill failed")
-	err := Replace(path, 0o600, func(file *os.File) error {
-		_, _ = file.WriteString("partial")
+	err := Replace(vfs.OS{}, path, 0o600, func(file Output) error {
+		_, _ = io.WriteString(file, "partial")
 		return errFill
 	})
 	value, _ := ReadJSON[string](path)
@@ -47,17 +50,25 @@ func TestFailedReplaceKeepsTheFile(t *testing.T) {
 	}
 }
 
+// syncRecorder lists the directories that are created or synced.
+type syncRecorder struct {
+	vfs.OS
+	calls []string
+}
+
+func (r *syncRecorder) MakeDirectory(path string) error {
+	r.calls = append(r.calls, "create "+path)
+	return r.OS.MakeDirectory(path)
+}
+
+func (r *syncRecorder) SyncDirectory(path string) error {
+	r.calls = append(r.calls, "sync "+path)
+	return r.OS.SyncDirectory(path)
+}
+
 func TestEveryNewDirectoryEntryIsSynced(t *testing.T) {
-	var synced []string
-	original := syncDirectory
-	defer func() { syncDirectory = original }()
-	syncDirectory = func(path string) error {
-		synced = append(synced, path)
-		return original(path)
-	}
-	root := t.TempDir()
-	nodes, node := filepath.Join(root, "nodes"), filepath.Join(root, "nodes", "n0")
-	if err := Write(filepath.Join(node, "record.json"), nil); err != nil || !slices.Equal(synced, []string{root, nodes, node}) {
-		t.Fatalf("synced %v with error %v, expected the parent of each of the three new entries", synced, err)
+	files, node := &syncRecorder{}, filepath.Join(t.TempDir(), "nodes", "n0")
+	if err := Write(files, filepath.Join(node, "record.json"), nil); err != nil || !slices.Equal(files.calls, []string{"create " + node, "sync " + node}) {
+		t.Fatalf("calls %v with error %v, expected the durable creation of the directory and a sync of its new entry", files.calls, err)
 	}
 }

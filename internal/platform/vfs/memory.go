@@ -226,6 +226,16 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 	})
 }
 
+// Link implements FileSystem.
+func (m *Memory) Link(oldPath, newPath string) error {
+	return m.mutate(CreateOperation, newPath, func() error {
+		if m.names[newPath] != nil {
+			return fs.ErrExist
+		}
+		return m.changeName(nameChange{newPath: newPath, inode: m.names[oldPath]})
+	})
+}
+
 // Remove implements FileSystem.
 func (m *Memory) Remove(path string) error {
 	return m.mutate(RemoveOperation, path, func() error {
@@ -262,6 +272,9 @@ func (m *Memory) Lock(path string) (io.Closer, error) {
 	m.locks[path] = true
 	return memoryLock{m, path}, nil
 }
+
+// LockExisting implements FileSystem.
+func (m *Memory) LockExisting(path string) (io.Closer, error) { return m.Lock(path) }
 
 func (l memoryLock) Close() error {
 	l.memory.mutex.Lock()

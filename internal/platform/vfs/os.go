@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 )
 
@@ -110,26 +111,25 @@ func (OS) SyncDirectory(path string) error {
 	return errors.Join(wrapSyncError(directory.Sync()), directory.Close())
 }
 
+// Link implements FileSystem.
+func (OS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
 // Lock implements FileSystem.
-func (OS) Lock(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+func (OS) Lock(path string) (io.Closer, error) { return lockFile(path, os.O_RDWR|os.O_CREATE) }
+
+// LockExisting implements FileSystem. NFS locks only a writable descriptor, so package flock opens a file
+// again there. That is impossible for a directory.
+func (OS) LockExisting(path string) (io.Closer, error) { return lockFile(path, os.O_RDONLY) }
+
+// lockFile returns a lock whose Close unlocks the file first, because a child process shares the descriptor until its exec.
+func lockFile(path string, openFlags int) (io.Closer, error) {
+	lock := flock.New(path, flock.SetFlag(openFlags), flock.SetPermissions(0o600))
+	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, err
+	} else if !isLocked {
+		return nil, &fs.PathError{Op: "lock", Path: path, Err: ErrLocked}
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
-	}
-	return fileLock{file}, nil
-}
-
-type fileLock struct{ file *os.File }
-
-// Close unlocks the file first, because a child process shares the descriptor until its exec.
-func (l fileLock) Close() error {
-	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
+	return lock, nil
 }
 
 func getInodeID(path string) (FileID, error) {

@@ -62,7 +62,7 @@ func (id FileID) ProvesCopyOf(original FileID) bool {
 // FileVersion changes when a file is written, within the resolution of the file system's clock.
 type FileVersion struct{ Size, ModifiedUnixNano int64 }
 
-// FileSystem is the set of directory operations that the store uses.
+// FileSystem is the set of directory operations. Every change of a file goes through one, so that a test can interrupt it.
 type FileSystem interface {
 	Open(path string, mode OpenMode) (File, error)
 	// MakeDirectory durably creates a directory and its missing parents.
@@ -70,10 +70,14 @@ type FileSystem interface {
 	// ListFiles returns the regular files of a directory, sorted by name.
 	ListFiles(directory string) ([]Entry, error)
 	Rename(oldPath, newPath string) error
+	// Link gives the file at oldPath a second name.
+	Link(oldPath, newPath string) error
 	Remove(path string) error
 	SyncDirectory(path string) error
 	// Lock takes an exclusive lock that ends with Close or with the process, or returns ErrLocked.
 	Lock(path string) (io.Closer, error)
+	// LockExisting is Lock for a file or a directory that exists. It also works on a read-only disk.
+	LockExisting(path string) (io.Closer, error)
 	GetFileID(path string) (FileID, error)
 	GetFileVersion(path string) (FileVersion, error)
 	GetFreeBytes(directory string) (int64, error)
@@ -108,12 +112,16 @@ func ReadFile(files FileSystem, path string) (data []byte, err error) {
 // WriteAtomically durably replaces the file at path with the concatenation of parts. After a
 // crash the file has either its old or its new contents.
 func WriteAtomically(files FileSystem, path string, parts ...[]byte) error {
-	temporaryPath := path + TemporarySuffix
+	return ReplaceFile(files, path, path+TemporarySuffix, func(file File) error { return ReplaceTail(file, 0, parts...) })
+}
+
+// ReplaceFile durably replaces the file at path with the one at temporaryPath, which fill writes and syncs.
+func ReplaceFile(files FileSystem, path, temporaryPath string, fill func(File) error) error {
 	file, err := files.Open(temporaryPath, Create)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(ReplaceTail(file, 0, parts...), file.Close()); err != nil {
+	if err := errors.Join(fill(file), file.Close()); err != nil {
 		return errors.Join(err, files.Remove(temporaryPath))
 	}
 	return RenameDurably(files, temporaryPath, path)

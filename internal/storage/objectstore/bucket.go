@@ -20,6 +20,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // ErrMissing and ErrDamaged are the causes of a failed Read that writing the object again repairs.
@@ -59,7 +60,7 @@ func openDirectory(directory string, mayCreate bool) (*Bucket, error) {
 		return nil, errors.New("the directory's path is empty")
 	}
 	if mayCreate {
-		if err := statefile.MakeDirectory(directory); err != nil {
+		if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
 			return nil, err
 		}
 	}
@@ -91,7 +92,7 @@ func (b *Bucket) Write(ctx context.Context, keyPrefix string, data []byte) (key 
 		return key, err
 	}
 	if b.directory != "" { // fileblob syncs nothing, and its files are readable by all users.
-		return key, statefile.Write(filepath.Join(b.directory, key), data)
+		return key, statefile.Write(vfs.OS{}, filepath.Join(b.directory, key), data)
 	}
 	return key, b.blobs.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
 }

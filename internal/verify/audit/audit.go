@@ -34,6 +34,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -140,7 +141,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	findings := &findings{reportProgress: reportProgress}
 	return &auditor{
 		network: network, options: options, genesis: genesis, findings: findings, announcedEpoch: announcedEpoch,
-		httpClient:            inventory.NewHTTPClient(idleConnectionCount),
+		httpClient:            inventory.NewHTTPClient(transport.OS{}, idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
 		linkHealthTimes: map[linkFaultKey][]interval{}, disputedHeights: map[uint64]bool{},

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -46,7 +47,7 @@ func TestAuditUsesTheEpochOfEarlierAnswers(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "leases"), 0o700))
 	record := map[string]any{"version": 1, "genesis_hash": genesis.Hash, "answered_height": 5, "answer_epoch": 2}
-	require.NoError(t, statefile.WriteJSON(filepath.Join(directory, "leases", "height.json"), record))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(directory, "leases", "height.json"), record))
 
 	auditor, err := newAuditor(clusterNetwork{Network: network}, Options{}, t.Logf)
 	require.NoError(t, err)

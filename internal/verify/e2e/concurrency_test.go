@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -102,7 +103,7 @@ func (n *testNetwork) waitForSettledNodes() (present []inventory.NodeStatus) {
 
 func (n *testNetwork) readTimeline() events.Timeline {
 	n.t.Helper()
-	timeline, err := events.NewLog(n.directory).ReadAll()
+	timeline, err := events.NewLog(vfs.OS{}, n.directory).ReadAll()
 	require.NoError(n.t, err)
 	return timeline
 }

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // Any command can start the new epoch once it is on the disks. A validator that recover cannot reach
@@ -29,7 +30,7 @@ func TestInterruptedRecoverLeavesNoEpochBesideConfirmedAnswers(t *testing.T) {
 	startedAt := time.Now()
 	recovery := n.startCommand("recover --yes --release default")
 	n.waitUntil(func() error {
-		timeline, err := events.NewLog(n.directory).ReadAll()
+		timeline, err := events.NewLog(vfs.OS{}, n.directory).ReadAll()
 		if err == nil && !recovery.hasExited() && !slices.ContainsFunc(timeline, func(event events.Event) bool { return event.Action == events.Recover }) {
 			return errors.New("the epoch is not written")
 		}

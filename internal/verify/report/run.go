@@ -23,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/audit"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -213,7 +214,7 @@ func writeMarkup(path string, write func(io.Writer) error) error {
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
-	if err := statefile.Replace(path, 0o644, func(file *os.File) error { return write(file) }); err != nil {
+	if err := statefile.Replace(vfs.OS{}, path, 0o644, func(file statefile.Output) error { return write(file) }); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil

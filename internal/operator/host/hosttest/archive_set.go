@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // ArchiveSetFileName, in the directory of a host's nodes, holds the JSON of the client.ArchiveSet that its mocks
@@ -50,6 +51,6 @@ func serveArchiveChange(config nodeconfig.Config, writer http.ResponseWriter, re
 	case client.DisableArchives:
 		set.IsDisabled = true
 	}
-	_ = statefile.WriteJSON(getArchiveSetPath(config), set) // The caller repeats a change that has no effect.
+	_ = statefile.WriteJSON(vfs.OS{}, getArchiveSetPath(config), set) // The caller repeats a change that has no effect.
 	_ = json.NewEncoder(writer).Encode(client.Readiness{})
 }

@@ -24,6 +24,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 const (
@@ -137,7 +138,7 @@ func runMock(configPath string) error {
 			return err
 		}
 		if control.Store(&latest); latest.Drain {
-			return statefile.Write(filepath.Join(filepath.Dir(config.ControlFile), nodeconfig.DrainedFileName), nil)
+			return statefile.Write(vfs.OS{}, filepath.Join(filepath.Dir(config.ControlFile), nodeconfig.DrainedFileName), nil)
 		}
 		select {
 		case received := <-signals:

@@ -1,4 +1,5 @@
-// Package process starts detached processes and finds them again from any other process.
+// Package process is a process's access to its machine. It also starts detached processes, and finds them
+// again from any other process.
 //
 // An Identity is a process ID plus the process's start time, so a signal never reaches another
 // process that reuses the ID, after a reboot either.
@@ -11,18 +12,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
-
-	"rowena.example/snownet/internal/platform/clock"
 )
 
-const (
-	minPollInterval  = time.Millisecond
-	maxPollInterval  = 10 * time.Millisecond
-	pauseTimeout     = time.Second
-	unknownStartTime = "unknown"
-)
+const unknownStartTime = "unknown"
 
 // Identity names one process. The zero value names none.
 type Identity struct {
@@ -44,9 +39,12 @@ const (
 	Unknown
 )
 
-// IdentifySelf returns the Identity of the calling process. If its start time cannot be read, the
-// Identity has state Unknown for as long as the PID is in use.
-func IdentifySelf() Identity {
+// OS is the operating system's Table.
+type OS struct{}
+
+// IdentifySelf implements Table. If the start time cannot be read, the Identity has state Unknown for
+// as long as the PID is in use.
+func (OS) IdentifySelf() Identity {
 	startTime, _, err := inspectProcess(os.Getpid())
 	if err != nil {
 		startTime = unknownStartTime
@@ -54,14 +52,8 @@ func IdentifySelf() Identity {
 	return Identity{PID: os.Getpid(), StartTime: startTime}
 }
 
-// GetState returns the current state of the process.
-func (i Identity) GetState() State {
-	state, _ := i.Inspect()
-	return state
-}
-
-// Inspect returns the current state of the process, and the cause if that is Unknown.
-func (i Identity) Inspect() (State, error) { return i.inspectWith(inspectProcess) }
+// Inspect implements Table.
+func (OS) Inspect(i Identity) (State, error) { return i.inspectWith(inspectProcess) }
 
 func (i Identity) inspectWith(inspect func(pid int) (string, State, error)) (State, error) {
 	if i.PID <= 0 || i.StartTime == "" {
@@ -82,10 +74,9 @@ func (i Identity) inspectWith(inspect func(pid int) (string, State, error)) (Sta
 	return state, nil
 }
 
-// SendSignal sends signal to the process. It does nothing if the process has exited, and fails if
-// its state is Unknown.
-func (i Identity) SendSignal(signal syscall.Signal) error {
-	if state, err := i.Inspect(); err != nil || state == Exited {
+// SendSignal implements Table.
+func (o OS) SendSignal(i Identity, signal syscall.Signal) error {
+	if state, err := o.Inspect(i); err != nil || state == Exited {
 		return err
 	}
 	if err := syscall.Kill(i.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
@@ -94,30 +85,23 @@ func (i Identity) SendSignal(signal syscall.Signal) error {
 	return nil
 }
 
-// Pause sends SIGSTOP, and waits up to pauseTimeout until GetState shows its effect.
-func (i Identity) Pause(ctx context.Context) error {
-	if err := i.SendSignal(syscall.SIGSTOP); err != nil {
-		return err
-	}
-	i.waitForState(ctx, pauseTimeout, func(state State) bool { return state != Running })
-	return nil
+// GetExecutable implements Table.
+func (OS) GetExecutable() (string, error) { return os.Executable() }
+
+// GetVariable implements Table.
+func (OS) GetVariable(name string) string { return os.Getenv(name) }
+
+// NotifySignal implements Table.
+func (OS) NotifySignal(received chan<- os.Signal, expected syscall.Signal) (stop func()) {
+	signal.Notify(received, expected)
+	return func() { signal.Stop(received) }
 }
 
-// WaitForExit reports whether the process exits within timeout and before ctx ends.
-func (i Identity) WaitForExit(ctx context.Context, timeout time.Duration) bool {
-	return i.waitForState(ctx, timeout, func(state State) bool { return state == Exited })
-}
-
-// waitForState reports whether isExpected holds within timeout and before ctx ends.
-func (i Identity) waitForState(ctx context.Context, timeout time.Duration, isExpected func(State) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for interval := minPollInterval; !isExpected(i.GetState()); interval = min(2*interval, maxPollInterval) {
-		if !clock.Sleep(ctx, interval) {
-			return false
-		}
-	}
-	return true
+// RunProgram implements Table.
+func (OS) RunProgram(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) error {
+	child := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	child.Stdin, child.Stdout, child.Stderr = stdin, stdout, stderr
+	return child.Run()
 }
 
 // gateScript runs its arguments only after a line arrives on standard input. If the parent dies
@@ -130,19 +114,23 @@ type Command struct {
 	Arguments []string
 	// Environment is added to the caller's.
 	Environment []string
-	// Output receives standard output and standard error.
-	Output *os.File
+	// OutputPath is the file to which standard output and standard error are appended.
+	OutputPath string
 	// TimerSlack, if not 0, is how late Linux may end the process's sleeps and timeouts.
 	TimerSlack time.Duration
 }
 
-// StartDetached starts command in its own session, where it outlives the caller. The program runs
-// only after record has stored its Identity, so killing the caller never leaves an unrecorded process.
-func StartDetached(command Command, record func(Identity) error) error {
+// StartDetached implements Table.
+func (OS) StartDetached(command Command, record func(Identity) error) error {
+	output, err := os.OpenFile(command.OutputPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = output.Close() }() // The child has its own descriptor.
 	child := exec.Command("/bin/sh", append([]string{"-c", gateScript, "sh"}, command.Arguments...)...)
 	child.Dir = "/"
 	child.Env = append(os.Environ(), command.Environment...)
-	child.Stdout, child.Stderr = command.Output, command.Output
+	child.Stdout, child.Stderr = output, output
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	gate, err := child.StdinPipe()
 	if err != nil {

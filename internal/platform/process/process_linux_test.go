@@ -12,14 +12,14 @@ func TestUnreadableProcIsNotAnExit(t *testing.T) {
 	var limit syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 0, Max: limit.Max}))
-	state, inspectErr := identity.Inspect()
-	signalErr := identity.SendSignal(syscall.SIGKILL)
-	hasExited := identity.WaitForExit(t.Context(), maxPollInterval)
+	state, inspectErr := system.Inspect(identity)
+	signalErr := system.SendSignal(identity, syscall.SIGKILL)
+	hasExited := system.WaitForExit(t.Context(), identity, maxPollInterval)
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 
 	require.Equal(t, Unknown, state)
 	require.ErrorIs(t, inspectErr, syscall.EMFILE)
 	require.ErrorIs(t, signalErr, syscall.EMFILE)
 	require.False(t, hasExited)
-	require.Equal(t, Running, identity.GetState())
+	require.Equal(t, Running, system.GetState(identity))
 }
