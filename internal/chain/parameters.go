@@ -30,7 +30,7 @@ const (
 const ForgetfulShare = 0.10
 
 // DefaultBlockTransfers is the default of Parameters.BlockTransfers, and MinBlockTransfers its least value.
-const DefaultBlockTransfers, MinBlockTransfers = 4096, 1024
+const DefaultBlockTransfers, MinBlockTransfers = 16384, 1024
 
 // Parameters are the protocol settings that the genesis fixes. docs/consensus.md derives them.
 type Parameters struct {

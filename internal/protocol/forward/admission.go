@@ -10,8 +10,10 @@ import (
 // While the network is congested, an entry node takes only its share of what the network can decide in
 // time, so the excess waits at the clients. Within that share the accounts are treated alike.
 const (
-	// The validators share networkWindow. Each gets at least minNodeWindow, since clients send in bursts.
-	networkWindow, minNodeWindow = 3 * chain.DefaultBlockTransfers, 192
+	// The validators share twice the most transfers that were undecided in the last peakLifetime, and at least
+	// minNetworkWindow. Each gets at least minNodeWindow, since clients send in bursts.
+	minNetworkWindow, minNodeWindow = 12288, 192
+	peakLifetime                    = time.Second
 	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
 	minCongestingCount = 1024
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
@@ -28,6 +30,9 @@ type admission struct {
 	// fullTime rises with each block that has no room for every recent transfer, and falls with each other one.
 	fullTime time.Duration
 	isFull   bool
+	// peakUndecided is the greatest UndecidedTransfers of a recent header, which arrived at peakAt.
+	peakUndecided int
+	peakAt        time.Duration
 }
 
 // shares counts transfers by account.
@@ -63,7 +68,10 @@ func (a *admission) add(account uint32, isRecent bool) {
 	}
 }
 
-func (a *admission) noteBlock(header *chain.Header, interval time.Duration) {
+func (a *admission) noteBlock(header *chain.Header, now, interval time.Duration) {
+	if count := int(header.UndecidedTransfers); count >= a.peakUndecided || now-a.peakAt > peakLifetime {
+		a.peakUndecided, a.peakAt = count, now
+	}
 	if a.isFull = header.Flags.Has(chain.FlagFull); a.isFull {
 		a.fullTime = min(a.fullTime+interval, 2*overloadTime)
 	} else {
@@ -84,7 +92,8 @@ func (f *Forwarder) isCongested() bool {
 
 // admitSubmission reports whether the node has room for a client's transfer, and counts it if so.
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
-	a, now, window := &f.admission, f.step.Now, max(networkWindow/f.peers.GetSpan().Size, minNodeWindow)
+	a, now := &f.admission, f.step.Now
+	window := max(max(2*a.peakUndecided, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow)
 	// Transfers outside their nonce window are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {

@@ -127,7 +127,7 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
-		if f.admission.noteBlock(node.GetHeader(), f.peers.GetBlockInterval()); f.admission.isFull {
+		if f.admission.noteBlock(node.GetHeader(), f.step.Now, f.peers.GetBlockInterval()); f.admission.isFull {
 			f.fullUntil = f.step.Now + mempool.OverdueAge
 		}
 		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {

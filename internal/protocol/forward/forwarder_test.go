@@ -80,9 +80,9 @@ func TestPeersInvalidTransferEntersNoBlock(t *testing.T) {
 	v := parttest.New(t, 9)
 	forwarder, valid := forward.New(v.Context, v.Chain, v.Peers), *newTransfer(2, 0)
 	forwarder.ReceiveTransfers(1, &message.Transfers{Transfers: []chain.Transfer{*newTransfer(1, 0), valid}, Ages: make([]time.Duration, 2)})
-	_, isReady := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending)
+	_, isReady := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	require.False(t, isReady)
 	forwarder.ConfirmTransfers([]int{0})
-	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending)
+	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	require.Equal(t, []chain.Transfer{valid}, selection.Transfers)
 }

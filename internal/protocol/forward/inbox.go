@@ -14,11 +14,11 @@ const (
 	// collectorInterval is the least time between a collector's batches, unless one reaches minBatchSize.
 	collectorInterval = 25 * time.Millisecond
 	// A proposer verifies minBatchSize to maxBatchSize transfers at a time, and the rest just before its block.
-	minBatchSize, maxBatchSize = 192, 2048
+	minBatchSize, maxBatchSize = 192, 4096
 	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
 	maxInboxSize = chain.DefaultBlockTransfers
 	// A proposer leaves a backlog beyond its next few blocks with the collectors.
-	maxProposerBacklog = 4 * chain.DefaultBlockTransfers
+	maxProposerBacklog = chain.DefaultBlockTransfers
 )
 
 // arrival is an unverified transfer, and how it came.

@@ -33,7 +33,7 @@ func (h *holder) receiveTransfer(transfer *chain.Transfer, age time.Duration) {
 // buildNextBlock returns the block that the holder would propose on its tip.
 func (h *holder) buildNextBlock() *chain.Block {
 	for {
-		if selection, isReady := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers); isReady {
+		if selection, isReady := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers, chain.DefaultBlockTransfers); isReady {
 			return h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...)
 		}
 		h.ConfirmTransfers(nil)
@@ -62,7 +62,7 @@ func TestClosedGapReleasesWaitingTransfersOneAtATime(t *testing.T) {
 	h.AttachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{}, *newTransfer(1, 3)))
 	h.NoteChanges(new(h.Chain.TakeChanges()))
 	require.Len(t, h.forwardAndAcknowledge(100*time.Millisecond), 1, "one block interval")
-	selection, _ := h.SelectTransfers(h.Chain.GetTip(), 0)
+	selection, _ := h.SelectTransfers(h.Chain.GetTip(), 0, chain.DefaultBlockTransfers)
 	require.Len(t, selection.Transfers, 2, "the forwarded transfer, and the one that the selection releases")
 	require.Zero(t, selection.Flags)
 }
@@ -211,7 +211,7 @@ func TestOneBlockHoldsConsecutiveNoncesBelowAUsedOne(t *testing.T) {
 				h.receiveTransfer(newTransfer(1, nonce), overdueAge)
 			}
 			runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
-			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers)
+			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers, chain.DefaultBlockTransfers)
 			require.Len(t, selection.Transfers, int(usedNonce-firstNonce))
 			require.Len(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...).Transfers, len(selection.Transfers))
 		})

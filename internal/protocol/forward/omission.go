@@ -64,7 +64,7 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 	}
 	// A block that arrives within two round trips may have been built before its proposer was shown the entry.
 	index := slices.Index(o.witnesses, tip.GetHeader().Proposer)
-	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || len(tip.Block.Transfers) == f.step.Parameters.BlockTransfers || !f.isOmittedFromTip(o.entry.NonceKey()) {
+	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || tip.Block.Flags.Has(chain.FlagFull) || !f.isOmittedFromTip(o.entry.NonceKey()) {
 		return 0
 	}
 	o.witnesses, f.omissionEvidence = slices.Delete(o.witnesses, index, index+1), o.entry.Transfer

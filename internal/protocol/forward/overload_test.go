@@ -209,11 +209,11 @@ func TestBlockWaitsForNewTransfersButNotForABacklog(t *testing.T) {
 	h := newProposingHolder(t)
 	h.receive(4000, overdueAge)
 	h.receive(300, 0)
-	_, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0)
+	_, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0, chain.DefaultBlockTransfers)
 	require.False(t, isReady)
 	require.Len(t, h.Output.VerifyTransfers, 300)
 	h.ConfirmTransfers(nil)
-	selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0)
+	selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0, chain.DefaultBlockTransfers)
 	require.True(t, isReady)
 	require.Len(t, selection.Transfers, 300)
 	require.Equal(t, chain.FlagBacklog, selection.Flags)
@@ -227,13 +227,13 @@ func TestBacklogFillsABlockUpToItsTargetSize(t *testing.T) {
 		takenCount += h.receive(2000, overdueAge)
 		h.run(100*time.Millisecond, nil)
 	}
-	require.Equal(t, 4*chain.DefaultBlockTransfers-800, takenCount, "the rest stays with the collectors")
+	require.Equal(t, chain.DefaultBlockTransfers-800, takenCount, "the rest stays with the collectors")
 	h.run(100*time.Millisecond, nil)
 	for targetSize, expectedSize := range map[int]int{0: 800 + 128 + 800/8, 3000: 3000} {
-		selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), targetSize)
+		selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), targetSize, chain.DefaultBlockTransfers)
 		if !isReady {
 			h.ConfirmTransfers(nil)
-			selection, _ = h.SelectTransfers(h.Chain.GetRoot(), targetSize)
+			selection, _ = h.SelectTransfers(h.Chain.GetRoot(), targetSize, chain.DefaultBlockTransfers)
 		}
 		require.Len(t, selection.Transfers, expectedSize)
 	}

@@ -36,9 +36,9 @@ type Selection struct {
 	IsStarved bool
 }
 
-// SelectTransfers returns the transfers for a child of parent. A backlog fills it up to targetSize.
+// SelectTransfers returns the transfers for a child of parent. Recent ones fill it up to sizeLimit, and a backlog up to targetSize.
 // It returns false until those that had arrived by its first call are verified.
-func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (selection Selection, isReady bool) {
+func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimit int) (selection Selection, isReady bool) {
 	box := &f.inbox
 	if !box.seal.isSet {
 		box.seal = seal{isSet: true, needsBatch: box.countWaiting() > 0, awaitsBatch: len(box.verifying) > 0}
@@ -59,8 +59,8 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize int) (sel
 		}
 		return isSelected
 	}
-	entries := f.pool.Take(f.step.Now, f.step.Parameters.BlockTransfers, minOverdueCount, math.MaxInt, isUsable)
-	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), f.step.Parameters.BlockTransfers-len(entries))
+	entries := f.pool.Take(f.step.Now, sizeLimit, minOverdueCount, math.MaxInt, isUsable)
+	spareCount := min(max(targetSize-len(entries), (len(entries)-minOverdueCount)/backlogDivisor), sizeLimit-len(entries))
 	entries = append(entries, f.pool.Take(f.step.Now, spareCount, spareCount, math.MaxInt, isUsable)...)
 	selection.Transfers = make([]chain.Transfer, len(entries))
 	for i, entry := range entries {

@@ -32,8 +32,8 @@ func TestPoolKeepsTheFirstSignature(t *testing.T) {
 	v, transfers := parttest.New(t, 9), newEqualTransfers()
 	forwarder := forward.New(v.Context, v.Chain, v.Peers)
 	forwarder.ReceiveTransfers(1, &message.Transfers{Transfers: transfers, Ages: make([]time.Duration, 2)})
-	forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending)
+	forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	forwarder.ConfirmTransfers(nil)
-	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending)
+	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	require.Equal(t, transfers[:1], selection.Transfers)
 }

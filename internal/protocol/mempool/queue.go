@@ -18,7 +18,7 @@ const (
 	// MaxPending caps the transfers that clients have submitted to one validator. Past it, they are told to retry.
 	MaxPending = 8192
 	// MaxPooled caps the transfers that a validator holds for its peers. Past it, they keep theirs.
-	MaxPooled = 8 * chain.DefaultBlockTransfers
+	MaxPooled = 32768
 	// OverdueAge is the age from which a transfer can no longer be answered within the promised 2 s.
 	OverdueAge = 1500 * time.Millisecond
 

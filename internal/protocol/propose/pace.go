@@ -14,9 +14,11 @@ import (
 const (
 	// Proposals stop while the preferred chain holds this many undecided blocks or transfers, so an
 	// overloaded network pushes back on clients instead of queueing blocks.
-	// The cap on transfers is twice the estimated window, within these bounds.
-	maxUndecidedBlocks                           = 16
-	minUndecidedTransfers, maxUndecidedTransfers = 3 * chain.DefaultBlockTransfers / 2, 3 * chain.DefaultBlockTransfers
+	// The cap on transfers is twice the estimated window, from minUndecidedTransfers to maxFullBlocks full blocks.
+	maxUndecidedBlocks                   = 16
+	minUndecidedTransfers, maxFullBlocks = 3 * minSizeLimit / 2, 4
+	// A block has room for one window of recent transfers, and for minSizeLimit however slow decisions are.
+	minSizeLimit = 4096
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
 	intervalShare = 0.75
 	maxInterval   = 400 * time.Millisecond
@@ -39,15 +41,15 @@ func (p *Proposer) countUndecidedTransfers() (count int) {
 // for a proposer that knows of fewer decisions.
 func (p *Proposer) isChainFull(rank int) bool {
 	transferCount, maxCount := p.countUndecidedTransfers(), maxUndecidedBlocks
-	maxTransferCount := maxUndecidedTransfers
+	maxTransferCount := 2 * minUndecidedTransfers
 	if window, isKnown := p.estimateWindow(); isKnown {
-		maxTransferCount = min(max(2*window, minUndecidedTransfers), maxUndecidedTransfers)
+		maxTransferCount = min(max(2*window, minUndecidedTransfers), p.getMaxWindow())
 	}
 	if p.isRacing() {
 		maxCount /= 4
 	}
 	if rank > 0 {
-		maxCount, maxTransferCount = maxCount-1, minUndecidedTransfers*2/3
+		maxCount, maxTransferCount = maxCount-1, minSizeLimit
 	}
 	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxTransferCount
 }
@@ -92,7 +94,17 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 		targetTime += deepRelayTime
 	}
 	scale := math.Pow(float64(targetTime)/float64(decisionTime), 1.5)
-	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), maxUndecidedTransfers)), true
+	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), float64(p.getMaxWindow()))), true
+}
+
+func (p *Proposer) getMaxWindow() int {
+	return maxFullBlocks * max(p.step.Parameters.BlockTransfers, minSizeLimit)
+}
+
+// getSizeLimit returns the size up to which recent transfers may fill the next block.
+func (p *Proposer) getSizeLimit() int {
+	window, _ := p.estimateWindow()
+	return min(max(window, minSizeLimit), p.step.Parameters.BlockTransfers)
 }
 
 // getTargetSize returns the size up to which a backlog may fill the next block.
@@ -100,7 +112,7 @@ func (p *Proposer) getTargetSize() int {
 	window, _ := p.estimateWindow()
 	maxSize := p.step.Parameters.BlockTransfers
 	if p.peers.GetQuorumTime() < catchUpTime {
-		maxSize /= 3
+		maxSize = min(maxSize, minSizeLimit/3)
 	}
 	return min(window-p.countUndecidedTransfers(), window*2/5, maxSize)
 }

@@ -30,7 +30,8 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		transferCount                      int
 		expectedIntervalMs, expectedTarget int
 	}{
-		{150 * time.Millisecond, 1000, 100, chain.DefaultBlockTransfers},
+		{150 * time.Millisecond, 1000, 100, 8709},
+		{50 * time.Millisecond, 1000, 100, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 137, 2000},
 		{400 * time.Millisecond, chain.DefaultBlockTransfers, 100, 5000 - chain.DefaultBlockTransfers},
 		{1600 * time.Millisecond, 1000, 175, 5000/8 - 1000},
@@ -46,8 +47,8 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 
 func TestSlowDecisionsHalveTheCapOnUndecidedTransfers(t *testing.T) {
 	v, p := newPacedProposer(t)
-	transfers := buildTransfers(2 * chain.DefaultBlockTransfers)
-	v.AttachBlock(v.BuildBlock(v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, transfers...)), chain.Header{}, transfers...))
+	transfers := buildTransfers(2 * minSizeLimit)
+	v.AttachBlock(v.BuildBlock(v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, transfers[:minSizeLimit]...)), chain.Header{}, transfers...))
 	require.False(t, p.isChainFull(0))
 	require.True(t, p.isChainFull(1))
 	v.PassTime(time.Second, 9)
@@ -71,7 +72,7 @@ func TestBacklogStartsSlowlyAfterAStall(t *testing.T) {
 	v, p := newPacedProposer(t)
 	v.PassTime(10*time.Second, 3)
 	v.PassTime(time.Second, 9)
-	require.Equal(t, chain.DefaultBlockTransfers/3, p.getTargetSize())
+	require.Equal(t, minSizeLimit/3, p.getTargetSize())
 	v.PassTime(time.Second, 9)
 	require.Equal(t, chain.DefaultBlockTransfers, p.getTargetSize())
 }

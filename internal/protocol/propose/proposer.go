@@ -159,7 +159,7 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 		Proposer: p.step.Self.ID, Process: p.step.Process, Position: p.getPosition(parent.Height + 1), SnapshotHash: snapshotHash,
 		TimeMs: p.step.ReadWallClock().UnixMilli(), IntervalMs: p.getIntervalMs(parent),
 	}
-	selection, isReady := p.forwarder.SelectTransfers(parent, p.getTargetSize())
+	selection, isReady := p.forwarder.SelectTransfers(parent, p.getTargetSize(), p.getSizeLimit())
 	if !isReady {
 		return
 	}

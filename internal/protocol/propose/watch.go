@@ -76,7 +76,7 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 		if node.Block.Proposer == p.watch.incumbent {
 			p.watch.heldHeight, p.watch.heldTransferCount = node.Height, len(node.Block.Transfers)
 		}
-		if node.Block.Flags.Has(chain.FlagBacklog) || len(node.Block.Transfers) >= p.step.Parameters.BlockTransfers/2 {
+		if node.Block.Flags.Has(chain.FlagBacklog) || len(node.Block.Transfers) >= minSizeLimit/2 {
 			p.watch.overloadedUntil = p.step.Now + overloadMemory
 		}
 	}
