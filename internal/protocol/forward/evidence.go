@@ -37,23 +37,20 @@ func (f *Forwarder) VerifyNotice(notice *chain.Block) (isVerified bool) {
 }
 
 func (l *link) containsSigned(transfer *chain.Transfer) bool {
-	return slices.ContainsFunc(l.Find(transfer.NonceKey()), func(entry *mempool.Entry) bool { return entry.Transfer == *transfer })
+	entry := l.FindPayment(transfer.Payment)
+	return entry != nil && entry.Signature == transfer.Signature
 }
 
 // updateSignature reports whether l holds the payment of transfer. If that was left out of the blocks, it sends the
 // payment again with the new signature, since the peers may have found the old one invalid. Otherwise the first
 // signature stays, by which a later client sees that the payment is not its own.
 func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld bool) {
-	for _, entry := range l.Find(transfer.NonceKey()) {
-		if entry.Payment == transfer.Payment {
-			if entry.Signature != transfer.Signature && f.isLeftOut(entry) {
-				entry.Signature = transfer.Signature
-				l.Requeue(f.step.Now, entry)
-			}
-			return true
-		}
+	entry := l.FindPayment(transfer.Payment)
+	if entry != nil && entry.Signature != transfer.Signature && f.isLeftOut(entry) {
+		entry.Signature = transfer.Signature
+		l.Requeue(f.step.Now, entry)
 	}
-	return false
+	return entry != nil
 }
 
 // isLeftOut reports whether entry is undecided although the chain has had room for it for several blocks.

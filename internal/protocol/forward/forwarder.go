@@ -151,7 +151,7 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 // noteProposed makes node's height urgent if it would decide a pending transfer.
 func (f *Forwarder) noteProposed(node *consensus.Node) {
 	for i := 0; f.pending.Len() > 0 && i < len(node.Block.Transfers); i++ {
-		for _, entry := range f.pending.Find(node.Block.Transfers[i].NonceKey()) {
+		for entry := range f.pending.Find(node.Block.Transfers[i].NonceKey()) {
 			if f.chain.MarkUrgent(node.Height); !entry.Route.IsProposed {
 				entry.Route.IsProposed = true
 				f.step.RecordStage(step.StagePropose, entry.AddedAt)
@@ -166,22 +166,27 @@ func (f *Forwarder) settleTransfers(block chain.ExecutedBlock) {
 		if !block.Outcomes[i].UsesNonce() {
 			continue
 		}
+		key := block.Transfers[i].NonceKey()
+		if f.pool.Remove(key); f.pending.FindFirst(key) == nil {
+			continue
+		}
 		use := chain.NonceUse{Payment: block.Transfers[i].Payment, Height: block.Height, Outcome: block.Outcomes[i]}
-		f.pool.Remove(use.Payment.NonceKey())
-		for _, entry := range f.pending.Remove(use.Payment.NonceKey()) {
+		for entry := range f.pending.Find(key) {
 			f.step.Output.Decided = append(f.step.Output.Decided, step.Decision{Payment: entry.Payment, Use: use})
 			f.step.RecordStage(step.StageTotal, entry.AddedAt)
 		}
+		f.pending.Remove(key)
 	}
 }
 
 // expireTransfers answers the transfers whose nonce a version-1 block has expired.
 func (f *Forwarder) expireTransfers(key chain.NonceKey) {
 	f.pool.Remove(key)
-	for _, entry := range f.pending.Remove(key) {
+	for entry := range f.pending.Find(key) {
 		use := chain.NonceUse{Payment: entry.Payment, Outcome: chain.NonceExpired}
 		f.step.Output.Decided = append(f.step.Output.Decided, step.Decision{Payment: entry.Payment, Use: use})
 	}
+	f.pending.Remove(key)
 }
 
 // Step sends what is due.

@@ -79,7 +79,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
 		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
 		if isPool && min(now-entry.AddedAt, f.getRoomTime()) > poolLifetime {
-			f.step.Counters.DroppedTransfers += uint64(len(l.Remove(entry.NonceKey())))
+			f.step.Counters.DroppedTransfers += uint64(l.Remove(entry.NonceKey()))
 			continue
 		}
 		if !isDue && (!isPool || f.hasWork || entry.IsTaken() && route.To == 0) {

@@ -55,7 +55,7 @@ func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.
 	}
 	lower, higher := getAdjacentKeys(entry.NonceKey())
 	for _, key := range [...]chain.NonceKey{higher, lower} {
-		for _, neighbor := range l.Find(key) {
+		for neighbor := range l.Find(key) {
 			if neighbor.Route.HasUsableNeighbor = true; neighbor.Route.AwaitsNonces && !neighbor.Route.IsRefused {
 				l.Requeue(f.step.Now, neighbor)
 			}
@@ -77,7 +77,7 @@ func (f *Forwarder) reserveGap(l *link, budget *gapBudget, parent *consensus.Nod
 		return true
 	}
 	// A run of consecutive nonces needs one gap, for its first entry. checkUsable then releases the others.
-	if len(l.Find(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce - 1})) > 0 {
+	if l.FindFirst(chain.NonceKey{Account: entry.From, Nonce: entry.Nonce - 1}) != nil {
 		return entry.Route.HasUsableNeighbor
 	}
 	if !f.chain.GetState().HasGapMargin(parent.Result, entry.From, budget.byAccount[entry.From], budget.total) && budget.byAccount[entry.From] > 0 {

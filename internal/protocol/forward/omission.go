@@ -44,7 +44,7 @@ func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.Validator
 	if f.omission.accused, f.omissionEvidence = accused, *pooled; f.omission.entry != nil {
 		return // The oldest evidence is the most likely to have reached the witnesses.
 	}
-	f.omission = omission{accused: accused, entry: f.pool.Find(pooled.NonceKey())[0], shownAt: f.step.Now}
+	f.omission = omission{accused: accused, entry: f.pool.FindFirst(pooled.NonceKey()), shownAt: f.step.Now}
 	for _, slot := range f.peers.GetRoles().Backups {
 		if !f.peers.IsSelf(slot) {
 			f.omission.witnesses = append(f.omission.witnesses, f.peers.GetID(slot))

@@ -105,8 +105,8 @@ func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
 
 // isInOrder reports whether key opens no gap once the pending transfers with lower nonces are decided.
 func (f *Forwarder) isInOrder(key chain.NonceKey) bool {
-	predecessors := f.pending.Find(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1})
-	return len(predecessors) > 0 && predecessors[0].IsInOrder || !f.opensGap(key)
+	predecessor := f.pending.FindFirst(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1})
+	return predecessor != nil && predecessor.IsInOrder || !f.opensGap(key)
 }
 
 func (f *Forwarder) opensGap(key chain.NonceKey) bool {

@@ -6,7 +6,6 @@
 package mempool
 
 import (
-	"container/heap"
 	"iter"
 	"slices"
 	"time"
@@ -44,6 +43,8 @@ type Entry struct {
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                           uint64
 	isWaiting, isRemoved, isExempt bool
+	// next follows it in its bucket of a nonceTable.
+	next *Entry
 }
 
 // Route is what became of an Entry after it was taken.
@@ -79,7 +80,7 @@ type accountShare struct {
 // Queue is a bounded set of transfers. Several may compete for one nonce.
 type Queue struct {
 	capacity int
-	byNonce  map[chain.NonceKey][]*Entry
+	byNonce  nonceTable
 	accounts map[uint32]accountShare
 	// order is the order of arrival. It and the heaps keep removed entries for a while.
 	order []*Entry
@@ -98,13 +99,34 @@ func (q *Queue) Len() int { return q.count }
 // CountAccountEntries returns the number of entries of account.
 func (q *Queue) CountAccountEntries(account uint32) int { return q.accounts[account].count }
 
-// Find returns the entries that compete for key.
-func (q *Queue) Find(key chain.NonceKey) []*Entry { return q.byNonce[key] }
+// FindFirst returns the oldest of the entries that compete for key, or nil.
+func (q *Queue) FindFirst(key chain.NonceKey) *Entry {
+	if q.count == 0 {
+		return nil
+	}
+	return findInList(*q.byNonce.getBucket(key), key)
+}
+
+// Find yields the entries that compete for key.
+func (q *Queue) Find(key chain.NonceKey) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for entry := q.FindFirst(key); entry != nil && yield(entry); entry = findInList(entry.next, key) {
+		}
+	}
+}
+
+// FindPayment returns the entry with payment, or nil.
+func (q *Queue) FindPayment(payment chain.Payment) *Entry {
+	for entry := range q.Find(payment.NonceKey()) {
+		if entry.Payment == payment {
+			return entry
+		}
+	}
+	return nil
+}
 
 // Contains reports whether an entry has payment.
-func (q *Queue) Contains(payment chain.Payment) bool {
-	return slices.ContainsFunc(q.byNonce[payment.NonceKey()], func(entry *Entry) bool { return entry.Payment == payment })
-}
+func (q *Queue) Contains(payment chain.Payment) bool { return q.FindPayment(payment) != nil }
 
 // HasRoom reports whether account may add a transfer, after reservedCount others. A quarter of the
 // capacity is kept for the transfers that are likely to be answered in time, which isTimely says.
@@ -142,8 +164,8 @@ func (q *Queue) Adopt(now time.Duration, transfer *chain.Transfer, bornAt time.D
 	if isExempt {
 		q.exemptCount++
 	}
-	if q.byNonce == nil {
-		q.byNonce, q.accounts = map[chain.NonceKey][]*Entry{}, map[uint32]accountShare{}
+	if q.accounts == nil {
+		q.accounts = map[uint32]accountShare{}
 	}
 	if max(len(q.order), len(q.oldest), len(q.newest)) > 2*q.count {
 		q.compact()
@@ -151,7 +173,8 @@ func (q *Queue) Adopt(now time.Duration, transfer *chain.Transfer, bornAt time.D
 	share := q.accounts[transfer.From]
 	share = accountShare{share.count + 1, max(share.lastTurn, q.currentTurn) + 1}
 	entry := &Entry{Transfer: *transfer, BornAt: bornAt, AddedAt: now, turn: share.lastTurn, isExempt: isExempt}
-	q.byNonce[entry.NonceKey()], q.accounts[entry.From] = append(q.byNonce[entry.NonceKey()], entry), share
+	q.byNonce.insert(entry, q.count)
+	q.accounts[entry.From] = share
 	q.order = append(q.order, entry)
 	q.count++
 	q.Requeue(now, entry)
@@ -175,11 +198,11 @@ func (q *Queue) rebuildHeaps() {
 
 func (q *Queue) pushEntry(entry *Entry) {
 	if entry.turn != 0 {
-		heap.Push(&q.recent, heapItem{entry, entry.turn, entry.BornAt})
+		q.recent.push(heapItem{entry, entry.turn, entry.BornAt})
 		return
 	}
-	heap.Push(&q.oldest, heapItem{entry, 0, entry.BornAt})
-	heap.Push(&q.newest, heapItem{entry, 0, -entry.BornAt})
+	q.oldest.push(heapItem{entry, 0, entry.BornAt})
+	q.newest.push(heapItem{entry, 0, -entry.BornAt})
 }
 
 // Requeue makes a taken entry wait again.
@@ -196,28 +219,29 @@ func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 	q.pushEntry(entry)
 }
 
-// Remove removes and returns the entries that compete for key.
-func (q *Queue) Remove(key chain.NonceKey) []*Entry {
-	entries := q.byNonce[key]
-	if entries == nil {
-		return nil
-	}
-	delete(q.byNonce, key)
-	for _, entry := range entries {
+// Remove removes the entries that compete for key, and returns their number.
+func (q *Queue) Remove(key chain.NonceKey) (removedCount int) {
+	for entry := q.FindFirst(key); entry != nil; removedCount++ {
+		rival := findInList(entry.next, key)
+		q.byNonce.remove(entry)
 		if entry.isRemoved = true; entry.isExempt {
 			q.exemptCount--
 		}
+		entry = rival
+	}
+	if removedCount == 0 {
+		return 0
 	}
 	share := q.accounts[key.Account]
-	if share.count -= len(entries); share.count > 0 {
+	if share.count -= removedCount; share.count > 0 {
 		q.accounts[key.Account] = share
 	} else {
 		delete(q.accounts, key.Account)
 	}
-	if q.count -= len(entries); q.count == 0 && len(q.order) > MaxPending/8 {
+	if q.count -= removedCount; q.count == 0 && len(q.order) > MaxPending/8 {
 		*q = Queue{capacity: q.capacity} // Only a node with a role needs the memory.
 	}
-	return entries
+	return removedCount
 }
 
 // All yields the entries in order of arrival. The loop may call Remove and Requeue.
@@ -234,13 +258,13 @@ func (q *Queue) All() iter.Seq[*Entry] {
 // HasWaiting reports whether a recent entry waits, and whether an overdue one does.
 func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
 	for len(q.recent) > 0 && (q.recent[0].isRemoved || q.recent[0].IsOverdue(now)) {
-		entry := heap.Pop(&q.recent).(heapItem).Entry
+		entry := q.recent.pop()
 		entry.isWaiting = false
 		q.Requeue(now, entry)
 	}
 	for _, overdue := range [...]*entryHeap{&q.oldest, &q.newest} {
 		for len(*overdue) > 0 && ((*overdue)[0].isRemoved || !(*overdue)[0].isWaiting) {
-			heap.Pop(overdue)
+			overdue.pop()
 		}
 	}
 	return len(q.recent) > 0, len(q.oldest) > 0
@@ -263,7 +287,7 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsa
 		} else if !hasRecent {
 			break
 		}
-		entry := heap.Pop(source).(heapItem).Entry
+		entry := source.pop()
 		if entry.isWaiting, q.currentTurn = false, max(q.currentTurn, entry.turn); !isUsable(entry) {
 			continue
 		}
@@ -272,28 +296,4 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsa
 		}
 	}
 	return taken
-}
-
-// heapItem is an Entry with its sort key.
-type heapItem struct {
-	*Entry
-	majorKey uint64
-	minorKey time.Duration
-}
-
-type entryHeap []heapItem
-
-func (h entryHeap) Len() int      { return len(h) }
-func (h entryHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *entryHeap) Push(x any)   { *h = append(*h, x.(heapItem)) }
-
-func (h entryHeap) Less(i, j int) bool {
-	return h[i].majorKey < h[j].majorKey || h[i].majorKey == h[j].majorKey && h[i].minorKey < h[j].minorKey
-}
-
-func (h *entryHeap) Pop() any {
-	last := len(*h) - 1
-	item := (*h)[last]
-	(*h)[last], *h = heapItem{}, (*h)[:last]
-	return item
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -78,9 +79,9 @@ func TestQueueAgreesWithAModel(t *testing.T) {
 				}
 			},
 			"remove": func(*rapid.T) {
-				for _, entry := range q.Remove(drawPayment().NonceKey()) {
-					delete(isWaiting, entry)
-				}
+				key, count := drawPayment().NonceKey(), len(isWaiting)
+				maps.DeleteFunc(isWaiting, func(entry *Entry, _ bool) bool { return entry.NonceKey() == key })
+				require.Equal(t, count-len(isWaiting), q.Remove(key))
 			},
 			"": func(t *rapid.T) {
 				require.Equal(t, len(isWaiting), q.Len())
