@@ -23,14 +23,25 @@ func newLineWriter(writer http.ResponseWriter) *lineWriter {
 
 // writeLine buffers value. The client must read all lines up to the next flush within writeTimeout.
 func (w *lineWriter) writeLine(value any) {
+	if data, isEncoded := value.(json.RawMessage); isEncoded {
+		w.writeEncoded(append(data, '\n'))
+	} else if w.beginWrite() {
+		w.err = w.encoder.Encode(value)
+	}
+}
+
+// writeEncoded is writeLine for whole lines of JSON.
+func (w *lineWriter) writeEncoded(lines []byte) {
+	if len(lines) > 0 && w.beginWrite() {
+		_, w.err = w.writer.Write(lines)
+	}
+}
+
+func (w *lineWriter) beginWrite() bool {
 	if w.err == nil && !w.isBuffering {
 		w.isBuffering, w.err = true, w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
-	if data, isEncoded := value.(json.RawMessage); isEncoded && w.err == nil {
-		_, w.err = w.writer.Write(append(data, '\n'))
-	} else if w.err == nil {
-		w.err = w.encoder.Encode(value)
-	}
+	return w.err == nil
 }
 
 // finish gives net/http time to write the end of the response, however long ago the last line was.

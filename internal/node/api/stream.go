@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -231,6 +232,8 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 		return true
 	}
 	isAnyAbandoned, view := false, t.getChainView(state.State)
+	// net/http's buffer has 4 KiB, so one write of all lines saves a system call for every 20 answers.
+	lines := bytes.NewBuffer(make([]byte, 0, answerLineBytes*len(answers)))
 	for _, w := range answers {
 		result, failure := t.server.buildResult(w)
 		result.Unconfirmed = view.Unconfirmed
@@ -248,8 +251,13 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 		if view.Position != t.reportedPosition {
 			event.Position, t.reportedPosition = view.Position, view.Position
 		}
-		t.output.writeLine(&event)
+		if isPlainAcceptance(&event) {
+			lines.Write(appendAcceptanceLine(lines.AvailableBuffer(), &event))
+		} else {
+			_ = json.NewEncoder(lines).Encode(event) // Neither a StreamEvent nor a bytes.Buffer can fail.
+		}
 	}
+	t.output.writeEncoded(lines.Bytes())
 	t.resetHeartbeatTimer()
 	return t.output.flush() && !isAnyAbandoned
 }
