@@ -182,7 +182,7 @@ func TestPendingRowsRankLast(t *testing.T) {
 
 func TestPendingRowDoesNotBufferTheWholeRun(t *testing.T) {
 	var output bytes.Buffer
-	tracked := newTracker(chain.Hash{}, &recordedLoad{}, 0, results.NewWriter(&output))
+	tracked := newTracker(chain.Hash{}, &recordedLoad{}, 0, results.NewBackgroundWriter(&output))
 	for index := range uint64(maxBufferedRows + 10) {
 		tracked.addStep(step{rows: []plannedRow{{index: index, payment: chain.Payment{Nonce: index}}}}, func(*trackedRow) {})
 		if index > 0 {
@@ -212,11 +212,13 @@ func TestWrongAnswersAreViolations(t *testing.T) {
 	} {
 		tracked := newTracker(chain.Hash{}, &generatedLoad{balances: make([]uint64, 3)}, 0, nil)
 		var answers delivery
+		var rivals step
 		for index, payment := range test.payments {
-			tracked.addStep(step{rows: []plannedRow{{index: uint64(index), payment: payment}}}, func(*trackedRow) {})
+			rivals.rows = append(rivals.rows, plannedRow{index: uint64(index), payment: payment})
 			test.answers[index].ID = payment.FormatID(chain.Hash{})
 			answers.outcomes = append(answers.outcomes, outcome{JobID: uint64(index), Result: test.answers[index]})
 		}
+		tracked.addStep(rivals, func(*trackedRow) {})
 		tracked.endJobs(answers)
 		tracked.convertSuspicions()
 		requireErrorContains(t, tracked.buildSummary(0).Check(), expected)

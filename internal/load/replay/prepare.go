@@ -43,14 +43,14 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 	if err := prepareLoad(ctx); err != nil {
 		return nil, err
 	}
-	var writer *results.Writer
+	var writer *results.BackgroundWriter
 	if options.ResultsPath != "" {
 		file, createErr := os.Create(options.ResultsPath)
 		if createErr != nil {
 			return nil, fmt.Errorf("--results: %w", createErr)
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
-		writer = results.NewWriter(file)
+		writer = results.NewBackgroundWriter(file)
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
 	if recorded, isRecorded := r.load.(*recordedLoad); isRecorded {

@@ -406,7 +406,7 @@ func TestSendTransfer(t *testing.T) {
 func BenchmarkRun(b *testing.B) {
 	network := startFakeNetwork(b, 4, 1_000_000, 1e9)
 	for b.Loop() {
-		summary, err := Run(b.Context(), network, Options{Rate: 30_000, Duration: 10 * time.Second, DoubleSpend: DefaultDoubleSpend})
+		summary, err := Run(b.Context(), network, Options{Rate: 100_000, Duration: 10 * time.Second, DoubleSpend: DefaultDoubleSpend})
 		require.NoError(b, err)
 		require.NoError(b, summary.Check())
 		b.ReportMetric(*summary.SendLagMs.P99, "lag-p99-ms")

@@ -81,14 +81,15 @@ type tracker struct {
 	// gate is nil unless the replay is ordered and its generators run.
 	gate *dependencyGate
 	// writer is nil without a results file. After writeErr, nothing more is written.
-	writer   *results.Writer
+	writer   *results.BackgroundWriter
 	writeErr error
 	*statistics
 
 	nextJobID, groupCount uint64
 	unanswered            map[uint64]*trackedRow // by job ID
-	nonceGroups           map[chain.NonceKey]*rowGroup
-	buffered              []*trackedRow
+	// nonceGroups stays empty for a generated load, in which only the rows of one step share a nonce.
+	nonceGroups map[chain.NonceKey]*rowGroup
+	buffered    []*trackedRow
 	// undecided has the payments that a generator had sent, without an answer, when it closed.
 	undecided []chain.Payment
 
@@ -97,7 +98,7 @@ type tracker struct {
 	foreignWinners map[chain.Payment]bool
 }
 
-func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer *results.Writer) *tracker {
+func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer *results.BackgroundWriter) *tracker {
 	_, isGenerated := source.(*generatedLoad)
 	return &tracker{
 		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
@@ -117,11 +118,15 @@ func (t *tracker) addStep(next step, send func(*trackedRow)) {
 		}
 		kind := results.KindOverdraft
 		if !next.isOverdraft {
-			kind, group = results.KindNonceConflict, t.nonceGroups[row.NonceKey()]
+			kind = results.KindNonceConflict
+		}
+		if !next.isOverdraft && !t.isGenerated {
+			group = t.nonceGroups[row.NonceKey()]
 		}
 		if group == nil {
-			group = &rowGroup{first: row, latency: unmeasured}
-			t.nonceGroups[row.NonceKey()] = group
+			if group = (&rowGroup{first: row, latency: unmeasured}); !t.isGenerated {
+				t.nonceGroups[row.NonceKey()] = group
+			}
 		} else {
 			t.classifyRow(row, group, kind)
 		}
@@ -276,7 +281,7 @@ func (t *tracker) writeRow(row *trackedRow) {
 		row.ID = row.FormatID(t.genesisHash)
 	}
 	row.StartHeight, row.ScheduledRowCount = t.firstStartHeight, cmp.Or(t.scheduledRowCount, t.nextJobID)
-	t.writeErr = t.writer.Write(row.Row)
+	t.writeErr = t.writer.Write(&row.Row)
 }
 
 func (t *tracker) flushRows() {
