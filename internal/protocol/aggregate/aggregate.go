@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// flushDelay is how long an aggregator waits for more reports, unless it has its whole group's.
-	flushDelay = 10 * time.Millisecond
 	// maxCounts caps the counts, past which the oldest is dropped, and maxChildren the children of one.
 	maxCounts, maxChildren = 128, 16
 	// keptHeights is how many decided heights keep their counts, for slower peers.
@@ -159,7 +157,7 @@ func (a *Aggregator) ReceiveBackers(from chain.ValidatorID, packet *message.Back
 	switch {
 	case packet.Hop == message.ToGroup:
 		if c.isAggregator = true; c.flushAt == 0 {
-			c.flushAt = a.step.Now + flushDelay
+			c.flushAt = a.step.Now + a.step.Timing.AggregationDelay
 		}
 	case packet.Hop == message.ToRoot && from != a.step.Self.ID && !slices.Contains(c.subscribers, from):
 		c.subscribers = append(c.subscribers, from)

@@ -8,11 +8,8 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 )
 
-const (
-	// maxHeldQueries caps the waiting queries. Past it, a query is answered at once.
-	maxHeldQueries = 512
-	maxHoldTime    = time.Second
-)
+// maxHeldQueries caps the waiting queries. Past it, a query is answered at once.
+const maxHeldQueries = 512
 
 type heldQuery struct {
 	from              chain.ValidatorID
@@ -38,7 +35,7 @@ func (p *Poller) ReceiveQuery(from chain.ValidatorID, query *message.Query) {
 // ReleaseQueries answers the held queries whose condition holds or whose time is up.
 func (p *Poller) ReleaseQueries() {
 	p.held = slices.DeleteFunc(p.held, func(held heldQuery) bool {
-		isReleased := p.chain.HasReached(held.awaited) || p.step.AwaitDeadline(held.receivedAt+min(held.awaited.MaxHold, maxHoldTime))
+		isReleased := p.chain.HasReached(held.awaited) || p.step.AwaitDeadline(held.receivedAt+min(held.awaited.MaxHold, p.step.Timing.MaxHoldTime))
 		if isReleased {
 			p.answerQuery(held)
 		}

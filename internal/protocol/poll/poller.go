@@ -16,9 +16,6 @@ import (
 	"rowena.example/snownet/internal/protocol/step"
 )
 
-// probeInterval is the time between queries to a suspect, which are not part of any sample.
-const probeInterval = 250 * time.Millisecond
-
 // firstRound names a pooled test that a round is the first of.
 type firstRound struct {
 	parent chain.Hash
@@ -74,13 +71,13 @@ func (p *Poller) sendRound(r *round) {
 	}
 	now := p.step.Now
 	r.stamp, r.deadline = p.step.NewStamp(), now+r.awaited.MaxHold+p.peers.GetAnswerTimeout()
-	r.expectedAt = now + p.peers.GetRoundTrip() + lateBlockMargin/2
+	r.expectedAt = now + p.peers.GetRoundTrip() + p.step.Timing.LateBlockMargin/2
 	p.open = append(p.open, r)
 	p.step.Counters.Rounds++
 	p.step.WakeAt(r.deadline)
 
 	slots := r.slots
-	if now-p.lastProbeAt >= probeInterval && p.schedule.budget.has(len(slots)+1) {
+	if now-p.lastProbeAt >= p.step.Timing.SuspectProbeInterval && p.schedule.budget.has(len(slots)+1) {
 		slots, p.lastProbeAt = slices.Concat(slots, p.peers.DrawSuspect()), now
 	}
 	p.schedule.budget.spend(len(slots))

@@ -29,14 +29,11 @@ const (
 	preferenceSize = 6
 	// A gossip round asks mostly peers of the same site, whose answers are back within a few milliseconds.
 	gossipLocalSize, gossipSize = 3, 4
-	minGossipInterval           = 15 * time.Millisecond
 	// Sampling gives way to gossip if it needs over maxSampleFactor times the samples that it needs in
 	// a healthy network, or if over maxLossShare of the queries go unanswered.
 	maxSampleFactor, maxLossShare = 1.25, 0.12
 	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
 	minSampledRoster = 500
-	// lateBlockMargin past the block interval, a round looks for the next block.
-	lateBlockMargin = 30 * time.Millisecond
 )
 
 type schedule struct {
@@ -74,7 +71,7 @@ func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
 
 // getOverdueTime returns when the node's own test should have decided contest.
 func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
-	roundTrip, interval := p.peers.GetRoundTrip()+lateBlockMargin/2, p.peers.GetBlockInterval()
+	roundTrip, interval := p.peers.GetRoundTrip()+p.step.Timing.LateBlockMargin/2, p.peers.GetBlockInterval()
 	overdueAt := contest.LockedAt + roundTrip
 	switch {
 	case contest.IsOwned:
@@ -129,13 +126,13 @@ func (p *Poller) StartRounds(hasWork bool) {
 		return // The next queries are theirs.
 	}
 	if p.gates.NeedsReports() && !p.gates.IsFarBehind() && p.peers.HasQuorum() {
-		p.startPlainRound(true, minGossipInterval)
+		p.startPlainRound(true, p.step.Timing.MinGossipInterval)
 		return
 	}
 	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
 	expectsBlock := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now < tip.ArrivedAt+3*interval
 	p.startGossipRound()
-	p.startPlainRound(hasWork || expectsBlock || p.gates.NeedsReports(), interval+lateBlockMargin)
+	p.startPlainRound(hasWork || expectsBlock || p.gates.NeedsReports(), interval+p.step.Timing.LateBlockMargin)
 }
 
 // startPlainRound starts a uniform round that is not held, interval after the last one. Without work it
@@ -164,7 +161,7 @@ func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) {
 }
 
 func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount float64) message.Condition {
-	return message.Condition{Event: event, Height: height, MaxHold: time.Duration(roundTripCount*float64(p.peers.GetRoundTrip())) + lateBlockMargin + p.getLoadDelay()}
+	return message.Condition{Event: event, Height: height, MaxHold: time.Duration(roundTripCount*float64(p.peers.GetRoundTrip())) + p.step.Timing.LateBlockMargin + p.getLoadDelay()}
 }
 
 // startPreferenceRound runs Snowball where it is needed, one round at a time. It returns false if it
@@ -265,7 +262,7 @@ func (p *Poller) isDetectingFailures() bool {
 	if tip.Block == nil || len(tip.Block.Transfers) == 0 || p.step.Now > tip.ArrivedAt+proposer.IdleInterval || p.peers.GetLossShare() < maxLossShare/4 {
 		return false
 	}
-	return p.step.AwaitDeadline(tip.ArrivedAt + p.peers.GetBlockInterval() + lateBlockMargin)
+	return p.step.AwaitDeadline(tip.ArrivedAt + p.peers.GetBlockInterval() + p.step.Timing.LateBlockMargin)
 }
 
 // startGossipRound spends the spare budget on a height that sampling will not decide, or has not in time.
@@ -279,7 +276,7 @@ func (p *Poller) startGossipRound() {
 			return
 		}
 	}
-	if !p.step.AwaitDeadline(s.lastGossipAt+minGossipInterval) || !s.budget.await(requiredCount) {
+	if !p.step.AwaitDeadline(s.lastGossipAt+p.step.Timing.MinGossipInterval) || !s.budget.await(requiredCount) {
 		return
 	}
 	slots := p.peers.DrawLocal(gossipLocalSize)
@@ -292,5 +289,5 @@ func (p *Poller) startGossipRound() {
 		s.lastRoundAt = p.step.Now
 	}
 	p.sendRound(&round{slots: slots})
-	p.step.WakeAt(max(p.step.Now+minGossipInterval, s.budget.getAffordableAt(requiredCount)))
+	p.step.WakeAt(max(p.step.Now+p.step.Timing.MinGossipInterval, s.budget.getAffordableAt(requiredCount)))
 }

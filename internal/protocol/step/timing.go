@@ -31,6 +31,13 @@ type Timing struct {
 
 	// Polls.
 
+	// LateBlockMargin allows for jitter in the arrival of a block, and MaxHoldTime caps how long a peer holds a query.
+	LateBlockMargin, MaxHoldTime time.Duration
+	// MinGossipInterval is the least time between gossip rounds, and SuspectProbeInterval that between queries to suspects.
+	MinGossipInterval, SuspectProbeInterval time.Duration
+	// AggregationDelay is how long an aggregator waits for more reports, unless it has its whole group's.
+	AggregationDelay time.Duration
+
 	// The relay.
 
 	// Forwarding.
@@ -48,6 +55,9 @@ func DefaultTiming() Timing {
 		FenceTime: time.Second,
 
 		// Polls.
+		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
+		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
+		AggregationDelay: 10 * time.Millisecond,
 
 		// The relay.
 
