@@ -18,7 +18,7 @@ Conversely, a write that tore at its last page left its node waiting for more pe
 | p50, ms | 151, 148, 148 | 145, 146, 151 |
 | p99, ms | 228, 229, 238 | 239, 231, 250 |
 
-The busiest validator, whose role differs between runs, took 5.5 to 6.5 ms before and 7.4 to 9.6 ms after. The runs on many machines were not repeated, and the simulator does not model the second sync.
+The busiest validator, whose role differs between runs, took 5.5 to 6.5 ms before and 7.4 to 9.6 ms after. The runs on many machines were not repeated.
 
 **Tests.** `TestFourValidatorsKeepAnAnswerWhoseLogPagesAreDestroyed`, and the two former expected failures in `store/torn_frame_test.go`, whose disks now have a `log/end`.
 `TestDamagedLogIsQuarantinedAndRepaired` first lets the log grow, since damage in the last page would be repaired.

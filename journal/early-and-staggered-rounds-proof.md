@@ -86,7 +86,7 @@ whole site has locked. Each row has the sizes at which its violation shows best.
 | Violation | Rule | k, peers a round, rounds | Error rate with the rule | Without |
 | --- | --- | --- | --- | --- |
 | A new draw after each of up to 8 timeouts | 1 | 4, 5, 2 | 6.5e-5 | 0.49 |
-| The size is read after a heal, 200 instead of 130 | 2 | 4, 5, 2 | 0.0e+00 | 0.55 |
+| The size is read after a heal, 200 instead of 130 | 2 | 4, 5, 2 | 0 | 0.55 |
 | One draw's tallies at four heights are combined | 3 | 4, 3, 2 | 8.0e-5 | 0.038 |
 | Eight processes of each peer report | 4 | 4, 5, 1 | 2.5e-5 | 0.057 |
 | The best tallies are pooled first | 5 | 4, 5, 2 | 6.5e-5 | 0.067 |

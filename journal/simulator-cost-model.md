@@ -57,3 +57,13 @@ The last two rows were not among the targets of the fit at this size, and the la
 
 **The burst.** `--nodes 42 --per-machine 14 --cost-scale 0.2` stands for three fast cores without a virtual network. The scale is chosen so that the control run is healthy: 330 / 511 ms at 88%.
 After 25,000/s more for 4 s, release 1 never recovers: 19 s later it answers under 500 transfers a second, and over the run it accepts 40 of 205 proposed blocks. The real run accepted 72 of 552.
+
+## Stolen time, the second sync, and clients in runs
+
+On 496 machines the network collapsed while the median machine had a third of its core free, and the hypervisor took 5% from the median machine, 25% at p95 and 43% at p99.
+A log-normal share with σ = 0.95 fits those three. The model takes it from the time in which a machine is runnable, in exponential slices of 3 ms. The slice and the share's lifetime of 30 s are guesses.
+The unit costs were fitted on machines that lost time too, so the median's 5% now counts twice.
+
+The sync of the log's end is charged half of a commit's CPU and disk time. That too is a guess, between the [0 to 0.9 ms a block](bug-ambiguous-log-end.md) measured on one large machine and a whole commit.
+
+The simulator used to send each transfer to a random validator, while the SDK sends runs to two. That decides how many validators pool tallies, so both are now modelled.

@@ -48,6 +48,7 @@ func newSimCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.MinNodes, "min-nodes", 3, "the fewest validators of a run")
 	flags.IntVar(&options.MaxNodes, "max-nodes", 50, "the most validators of a run")
 	flags.BoolVar(&options.RosterChanges, "roster-changes", false, "add joins, drains, evictions and lost disks to the family chaos")
+	flags.BoolVar(&options.HasHypervisor, "steal", false, stealUsage)
 	flags.BoolVar(&options.ShortTerms, "short-terms", false, shortTermsUsage)
 	flags.StringSliceVar(&options.TimingSettings, "timing", nil, timingUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {

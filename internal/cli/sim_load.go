@@ -14,6 +14,8 @@ import (
 	"rowena.example/snownet/internal/verify/sim"
 )
 
+const stealUsage = "let the hypervisor take an uneven and changing share of each machine's time"
+
 func newSimLoadCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load",
@@ -32,6 +34,8 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.NodeCount, "nodes", 300, "validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "per-machine", 4, "validators on each one-core machine")
 	flags.Float64Var(&options.CostScale, "cost-scale", 1, "factor on every CPU cost; 0 makes the machines infinitely fast")
+	flags.BoolVar(&options.HasHypervisor, "steal", true, stealUsage)
+	flags.BoolVar(&options.SpreadsClients, "spread-clients", false, "send each transfer to a random validator, instead of in runs to two, as the SDK does")
 	flags.DurationVar(&options.ReceiveInterval, "receive-interval", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond, "read datagrams at most this often")
 	flags.Float64Var(&options.Rate, "rate", 5000, "transfers a second")
 	flags.Float64Var(&options.Loss, "loss", 0, "share of the packets that are lost")

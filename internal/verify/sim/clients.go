@@ -42,6 +42,9 @@ type clients struct {
 	nextNonces  []uint64
 	// usesReferences gives two in three payments a reference. The two payments of one nonce then differ in nothing else.
 	usesReferences bool
+	// sharesPairs sends new transfers through pools, one in each site.
+	sharesPairs bool
+	pools       [siteCount]nodePair
 	// requests is in the order of sending, and open has those that may lack an answer.
 	requests, open []*request
 	byPayment      map[chain.Payment]*request

@@ -20,8 +20,10 @@ const (
 	submissionCost
 	// executionCost is for one transfer of an accepted block.
 	executionCost
-	// syncCost is for one commit to the log, and diskByteCost for each byte of the log or the history.
+	// syncCost is for one commit to the log, logEndCost for the sync of the log's end that follows it, and
+	// diskByteCost for each byte of the log or the history.
 	syncCost
+	logEndCost
 	diskByteCost
 	costKindCount
 )
@@ -42,6 +44,7 @@ var unitCosts = [costKindCount]struct {
 	submissionCost:      {"submissions", 30 * time.Microsecond},
 	executionCost:       {"execution", time.Microsecond},
 	syncCost:            {"syncs", 1100 * time.Microsecond},
+	logEndCost:          {"second syncs", 550 * time.Microsecond},
 	diskByteCost:        {"disk bytes", 3 * time.Nanosecond},
 }
 
@@ -67,6 +70,8 @@ type Hardware struct {
 	ValidatorsPerMachine int
 	// CostScale multiplies every cost. It is 1 for the reference machines, and 0 for infinitely fast ones.
 	CostScale float64
+	// HasHypervisor preempts each machine for a share of its time, which is uneven and changes.
+	HasHypervisor bool
 	// ReceiveInterval is the least time between two reads of a validator's socket.
 	ReceiveInterval time.Duration
 }

@@ -11,6 +11,7 @@ import (
 
 const (
 	clientCheckInterval = 50 * time.Millisecond
+	sendsPerPair        = 128
 	// silenceTimeout is how long a paused node can pass for a running one.
 	silenceTimeout = 250 * time.Millisecond
 	// A transfer's timeout is twice the median of the last latencySampleCount latencies, within these bounds.
@@ -46,6 +47,24 @@ type failoverState struct {
 	resendTokens    float64
 }
 
+// nodePair is the two nodes between which a pool alternates, for one check or sendsPerPair transfers.
+type nodePair struct {
+	nodes     [2]*node
+	sendCount int
+	chosenAt  time.Duration
+}
+
+// takeNext returns the node for the next transfer. candidate fills a vacancy.
+func (p *nodePair) takeNext(candidate *node, now time.Duration) *node {
+	if p.sendCount == sendsPerPair || now >= p.chosenAt+clientCheckInterval {
+		*p = nodePair{chosenAt: now}
+	}
+	if p.sendCount++; p.sendCount <= len(p.nodes) {
+		p.nodes[p.sendCount%2] = candidate
+	}
+	return p.nodes[p.sendCount%2]
+}
+
 func (e *endpoint) hasRoom(now time.Duration, isBacklog bool) bool {
 	if e.resumeAt > 0 && (now < e.resumeAt || e.heldCount >= e.window+probeCount<<min((now-e.resumeAt)/probeInterval, 16)) {
 		return false
@@ -64,8 +83,12 @@ func (n *node) seemsServing() bool { return n.isHeard() && n.status.Health == en
 // that is not suspended, or else a suspended one. A node that does not serve gets only a new transfer.
 func (c *Cluster) drawEntryNode(r *request) (best *node) {
 	const maxDraws = 16
-	for range maxDraws {
-		switch n := c.nodes[c.random.IntN(len(c.nodes))]; {
+	for drawIndex := range maxDraws {
+		n := c.nodes[c.random.IntN(len(c.nodes))]
+		if c.clients.sharesPairs && drawIndex == 0 && r.sentAt == c.now {
+			n = c.clients.pools[n.site].takeNext(n, c.now)
+		}
+		switch {
 		case n == r.holder || !n.isHeard() || !n.endpoint.hasRoom(c.now, c.now-r.sentAt >= urgentAge):
 		case n.seemsServing() && c.now >= n.endpoint.suspendedUntil:
 			return n

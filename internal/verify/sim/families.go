@@ -43,6 +43,8 @@ type SeedOptions struct {
 	RosterChanges bool
 	// ShortTerms sets chain.Parameters.ShortTerms.
 	ShortTerms bool
+	// HasHypervisor sets Hardware.HasHypervisor.
+	HasHypervisor bool
 	// TimingSettings are for step.ParseTiming.
 	TimingSettings []string
 }
@@ -59,6 +61,7 @@ func RunSeed(seed uint64, options SeedOptions) error {
 	config.parameters.Proposers = []int{1, 1, siteCount}[random.IntN(3)]
 	config.parameters.ShortTerms = options.ShortTerms
 	chosen.configure(&config, random, options)
+	config.hardware.HasHypervisor = options.HasHypervisor
 	c, err := newCluster(config)
 	if err != nil {
 		return err

@@ -16,6 +16,8 @@ type LoadOptions struct {
 	Hardware
 	// Rate is in transfers a second, and Loss is the share of packets that are lost.
 	Rate, Loss float64
+	// SpreadsClients sends each transfer to a random node. Otherwise each site has one client.Pool, whose transfers share a pair of nodes.
+	SpreadsClients bool
 	// The load runs for WarmUp, and is then measured for Duration. Answers get DrainTimeout more.
 	WarmUp, Duration, DrainTimeout time.Duration
 	// Fault is one of ListLoadFaults, or empty. It starts FaultAt into the measurement.
@@ -46,6 +48,7 @@ func RunLoad(options LoadOptions) (*LoadReport, error) {
 		return nil, fmt.Errorf("start the network: %w", c.checker.violation)
 	}
 	c.checker.continuesAfterViolation, c.network.loss = true, options.Loss
+	c.clients.sharesPairs = !options.SpreadsClients
 	c.setLoad(options.Rate)
 	c.runFor(options.WarmUp)
 

@@ -13,7 +13,7 @@ import (
 
 func newLoadOptions() LoadOptions {
 	return LoadOptions{
-		Seed: 1, NodeCount: 24, Parameters: chain.DefaultParameters(), Rate: 500,
+		Seed: 1, NodeCount: 24, Parameters: chain.DefaultParameters(), Rate: 500, SpreadsClients: true,
 		Hardware: Hardware{ValidatorsPerMachine: 2, CostScale: 1, ReceiveInterval: 5 * time.Millisecond},
 		WarmUp:   500 * time.Millisecond, Duration: 2 * time.Second, DrainTimeout: 5 * time.Second,
 		FaultAt: 500 * time.Millisecond, FaultDuration: time.Second, BurstRate: 2000,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ type machine struct {
 	id step.MachineID
 	// costScale multiplies unitCosts, and slowdown is a fault on top of that.
 	costScale, slowdown float64
+	// hypervisor is nil unless Hardware.HasHypervisor.
+	hypervisor *hypervisor
 	// busyUntil is when the core finishes the work that it has been charged for.
 	busyUntil time.Duration
 	// idleTime is the time before busyUntil in which the core had no work.
@@ -38,6 +41,9 @@ type usage struct {
 func (c *Cluster) createMachine() *machine {
 	m := &machine{shard: c.shard, id: step.MachineID(len(c.machines) + 1), slowdown: 1}
 	m.costScale = c.hardware.CostScale * math.Pow(speedSpread, c.random.Float64()-0.5)
+	if c.hardware.HasHypervisor {
+		m.hypervisor = &hypervisor{random: rand.New(rand.NewPCG(c.seed, uint64(m.id)))}
+	}
 	if len(c.machineShards) > 0 {
 		m.shard = c.machineShards[len(c.machines)%len(c.machineShards)]
 	}
@@ -65,6 +71,9 @@ func (m *machine) chargeCost(kind costKind, unitCount int) {
 	duration := time.Duration(float64(unitCosts[kind].duration) * float64(unitCount) * scale)
 	m.usage.busyTimes[kind] += duration
 	m.busyUntil = m.getTime() + time.Duration(float64(duration)/(1-backgroundShare))
+	if m.hypervisor != nil {
+		m.busyUntil += m.hypervisor.drawStolenTime(m.now, duration)
+	}
 }
 
 // wakeProcess queues n for a turn, unless it is queued already or paused.

@@ -198,12 +198,14 @@ func (n *node) syncDisk() {
 	}
 	n.isSyncing = true
 	m.chargeCost(syncCost, 1)
+	m.chargeCost(logEndCost, 1)
 	for _, record := range unsynced {
 		if record.Block != nil {
 			m.chargeCost(diskByteCost, 2*len(record.Block.Bytes())) // The log fills its space with zeros first.
 		}
 	}
-	n.scheduleTask(max(n.diskFrozenUntil-m.now, 0)+n.sickness.syncDelay+m.drawDuration(time.Millisecond, 6*time.Millisecond), func() {
+	diskTime := m.drawDuration(time.Millisecond, 6*time.Millisecond) * 3 / 2 // The log's end is one page, and takes half as long.
+	n.scheduleTask(max(n.diskFrozenUntil-m.now, 0)+n.sickness.syncDelay+diskTime, func() {
 		synced := n.disk.syncRecords(len(unsynced))
 		m.runSerially(func() { n.cluster.checker.checkSynced(n, synced) })
 		n.engine.ConfirmSynced(n.readClock(), batch)
