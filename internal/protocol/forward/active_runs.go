@@ -40,6 +40,9 @@ func (f *Forwarder) noteActiveRuns(tip *consensus.Node) {
 		maps.DeleteFunc(runs.extendedAt, func(_ nonceBucket, extendedAt time.Duration) bool { return now-extendedAt >= activeRunLifetime })
 		runs.prunedAt = now
 	}
+	if f.chain.GetState().HasGapMarginForAll(tip.Result, gapMargin) {
+		return
+	}
 	for i := 0; tip.Block != nil && i < len(tip.Block.Transfers); i++ {
 		key := tip.Block.Transfers[i].NonceKey()
 		if f.chain.GetState().HasGapMargin(tip.Result, key.Account, gapMargin, gapMargin) || f.opensGap(key) {

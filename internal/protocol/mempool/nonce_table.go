@@ -11,7 +11,7 @@ import (
 const minBucketCount, bucketsPerEntry = 256, 4
 
 // nonceTable finds entries by their nonce. A validator looks up every transfer of every block, and holds few of
-// them. So most buckets are empty, and a miss costs a multiplication and a load, a tenth of a map's.
+// them. So most buckets are empty, and a miss costs a multiplication and a load, a fifth of a map's.
 type nonceTable struct {
 	// Each bucket is a list in order of arrival.
 	buckets []*Entry
