@@ -39,6 +39,9 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.SetAccumulator(state.Ancestry) }); err != nil {
 		return nil, err
 	}
+	if n.ruleTable != nil {
+		state.SetRuleTable(n.ruleTable)
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ReadWallClock: time.Now}

@@ -38,6 +38,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/cpuload"
@@ -77,6 +78,8 @@ type Node struct {
 	transport    transport.Host
 	bootClock    clock.BootClock
 	readCPUTimes func() (cpuload.Times, error)
+	adjustStore  func(*store.Options)
+	ruleTable    ledger.RuleTable
 	// Tests set logSegmentBytes, which replaces the store's default.
 	logSegmentBytes int64
 
@@ -121,6 +124,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 		n.readCPUTimes = cpuload.ReadTimes
 	}
 	n.stateFiles, n.pid = cmp.Or[vfs.FileSystem](environment.StateFiles, vfs.OS{}), cmp.Or(environment.PID, os.Getpid())
+	n.adjustStore, n.ruleTable = environment.AdjustStore, environment.RuleTable
 	n.role.set.Store(new(archiveset.Set))
 	n.loadUnregisteredRole()
 	firstCheckDone := make(chan struct{})
@@ -248,6 +252,9 @@ func (n *Node) openStorage(ctx context.Context) (err error) {
 		Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
 		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
+	}
+	if n.adjustStore != nil {
+		n.adjustStore(&options)
 	}
 	if options.MarkDirectory, err = openMarkDirectory(n.files, n.config); err != nil {
 		return err

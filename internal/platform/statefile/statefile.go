@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"rowena.example/snownet/internal/platform/clock"
@@ -131,10 +132,10 @@ func Exists(path string) bool {
 // and processes. The kernel releases the lock of a process that dies.
 func RunLocked(ctx context.Context, files vfs.FileSystem, path string, run func() error) error {
 	return runWithLock(ctx, path, func(path string) (io.Closer, error) {
-		if lock, err := files.LockExisting(path); !errors.Is(err, fs.ErrNotExist) {
+		if lock, err := files.Lock(path); !errors.Is(err, syscall.EROFS) && !errors.Is(err, fs.ErrPermission) || !Exists(path) {
 			return lock, err
 		}
-		return files.Lock(path)
+		return files.LockExisting(path)
 	}, run)
 }
 

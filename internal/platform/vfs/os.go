@@ -117,8 +117,7 @@ func (OS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath)
 // Lock implements FileSystem.
 func (OS) Lock(path string) (io.Closer, error) { return lockFile(path, os.O_RDWR|os.O_CREATE) }
 
-// LockExisting implements FileSystem. NFS locks only a writable descriptor, so package flock opens a file
-// again there. That is impossible for a directory.
+// LockExisting implements FileSystem. It fails for a directory on NFS, which locks only a writable descriptor.
 func (OS) LockExisting(path string) (io.Closer, error) { return lockFile(path, os.O_RDONLY) }
 
 // lockFile returns a lock whose Close unlocks the file first, because a child process shares the descriptor until its exec.

@@ -87,6 +87,18 @@ func (s *stream) Write(data []byte) (writtenLength int, err error) {
 	return writtenLength, nil
 }
 
+// TryWrite sends all of data without waiting, or reports that it has sent nothing.
+func (s *stream) TryWrite(data []byte) bool {
+	s.network.mutex.Lock()
+	defer s.network.mutex.Unlock()
+	if s.failure != nil || s.unreadBytes+len(data) > windowBytes {
+		return false
+	} else if len(data) > 0 {
+		s.sendSegment(bytes.Clone(data))
+	}
+	return true
+}
+
 func (s *stream) sendSegment(data []byte) {
 	s.inFlight, s.unreadBytes = append(s.inFlight, segment{data, time.Now()}), s.unreadBytes+len(data)
 	if len(s.inFlight) == 1 {
