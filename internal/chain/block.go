@@ -18,8 +18,8 @@ type Block struct {
 	Changes   []RosterChange
 	Transfers []Transfer
 	// Parts cover the first of Transfers, in order. The others have no verdicts.
-	Parts []Part
-	encoded   []byte
+	Parts   []Part
+	encoded []byte
 }
 
 // NewBlock encodes a block and computes its ID. It keeps changes, transfers and parts.

@@ -26,11 +26,26 @@ const (
 	CountedEvidence Evidence = "counted"
 )
 
+// Verification says whether a validator may rely on verdicts.
+type Verification string
+
+const (
+	// VerifyBudgeted is the default: above Parameters.SignatureBudget, validators of one build divide the signatures.
+	VerifyBudgeted Verification = "budgeted"
+	// VerifyAll makes every validator verify every signature, so that no number of wrong verdicts matters. It is off
+	// because signatures are then most of a transfer's cost; turn it on for hardware that cannot be trusted, or at
+	// rates that leave CPU to spare. See journal/signature-verdicts.md.
+	VerifyAll Verification = "all"
+)
+
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
 
 // DefaultBlockTransfers is the default of Parameters.BlockTransfers, and MinBlockTransfers its least value.
 const DefaultBlockTransfers, MinBlockTransfers = 16384, 1024
+
+// DefaultSignatureBudget leaves room for bursts at 5,000 transfers a second. See journal/signature-verdicts.md.
+const DefaultSignatureBudget = 7000
 
 // Parameters are the protocol settings that the genesis fixes. docs/consensus.md derives them.
 type Parameters struct {
@@ -54,6 +69,10 @@ type Parameters struct {
 	ShortTerms bool `json:"short_terms,omitempty"`
 	// BlockTransfers caps the transfers of one block. It is absent from the genesis files of releases 1 to 3. See Upgrade.
 	BlockTransfers int `json:"max_block_transfers,omitempty"`
+	// Verify is absent from the genesis files of releases 1 to 3, which keep VerifyAll. See Upgrade.
+	Verify Verification `json:"verify,omitempty"`
+	// SignatureBudget is the most signatures a second for which each validator verifies whole blocks.
+	SignatureBudget int `json:"signature_budget,omitempty"`
 	// Depth is D: the longest undecided chain, and the delay of a roster change and of a digest.
 	Depth uint64 `json:"depth"`
 	// SnapshotInterval is the number of blocks between snapshots.
@@ -67,6 +86,7 @@ func DefaultParameters() Parameters {
 	return Parameters{
 		Consensus: Locking, Evidence: SampledEvidence, SampleSize: 10, Theta: 0.55, Epsilon: 1e-22, QueryRate: 130,
 		Proposers: 1, BlockTransfers: DefaultBlockTransfers, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
+		Verify: VerifyBudgeted, SignatureBudget: DefaultSignatureBudget,
 	}
 }
 
@@ -79,6 +99,7 @@ func (p Parameters) Upgrade() Parameters {
 	if p.Consensus == "classic" {
 		p.Consensus = Locking
 	}
+	p.Verify, p.SignatureBudget = cmp.Or(p.Verify, VerifyAll), cmp.Or(p.SignatureBudget, DefaultSignatureBudget)
 	p.BlockTransfers = cmp.Or(p.BlockTransfers, DefaultBlockTransfers)
 	return p
 }
@@ -123,6 +144,8 @@ func (p Parameters) Validate() error {
 	require(p.Proposers >= 1 && p.Proposers <= 8, "proposers %d must satisfy 1 <= proposers <= 8", p.Proposers)
 	require(p.BlockTransfers >= MinBlockTransfers && p.BlockTransfers <= MaxBlockTransfers,
 		"block transfers %d must satisfy %d <= transfers <= %d", p.BlockTransfers, MinBlockTransfers, MaxBlockTransfers)
+	require(p.Verify == VerifyBudgeted || p.Verify == VerifyAll, "verify %q must be %q or %q", p.Verify, VerifyBudgeted, VerifyAll)
+	require(p.SignatureBudget >= 1, "signature budget %d must be at least 1 a second", p.SignatureBudget)
 	require(p.Depth >= 4 && p.Depth <= 64, "depth %d must satisfy 4 <= depth <= 64", p.Depth)
 	require(p.SnapshotInterval > p.SnapshotDelay(), "snapshot interval %d must exceed 2*depth = %d", p.SnapshotInterval, p.SnapshotDelay())
 	require(p.EvictionTimeoutMs >= 3000, "eviction timeout %d ms must be at least 3000 ms", p.EvictionTimeoutMs)

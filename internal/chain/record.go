@@ -16,6 +16,10 @@ const (
 	VoteRecord
 	LockRecord
 	AcceptRecord
+	// BackingRecord and RejectionRecord say that the build in Ballot has backed the block, or has reported one of its
+	// signatures invalid. That build never does the other.
+	BackingRecord
+	RejectionRecord
 )
 
 // RejectedSignatureBallot marks the AcceptRecord of a block that the network accepted, although this
@@ -65,7 +69,7 @@ func decodeRecord(data []byte, decodeBlock func([]byte) (*Block, error)) (Record
 		Ballot: reader.ReadUint32(), BlockID: reader.ReadHash(),
 	}
 	switch record.Kind {
-	case VoteRecord, LockRecord, AcceptRecord:
+	case VoteRecord, LockRecord, AcceptRecord, BackingRecord, RejectionRecord:
 	case BlockRecord:
 		var err error
 		if record.Block, err = decodeBlock(reader.ReadRest()); err != nil {

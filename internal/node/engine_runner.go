@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -38,7 +39,7 @@ type workQueues struct {
 	// log is bounded by the engine, which adds few records until earlier ones are synced.
 	log *workQueue[logBatch]
 	// verifications is bounded by the engine's cap on undecided blocks.
-	verifications *workQueue[verification]
+	verifications *workQueue[*verdict.Job]
 	// publications is bounded by the log writer, which waits while maxUnpublishedBlocks are queued.
 	publications *workQueue[publication]
 	// snapshots holds one state. A newer one replaces it: the chain has passed the older one's commitment.
@@ -46,7 +47,7 @@ type workQueues struct {
 }
 
 func newWorkQueues() *workQueues {
-	return &workQueues{newWorkQueue[logBatch](), newWorkQueue[verification](), newWorkQueue[publication](), newWorkQueue[*execution.State]()}
+	return &workQueues{newWorkQueue[logBatch](), newWorkQueue[*verdict.Job](), newWorkQueue[publication](), newWorkQueue[*execution.State]()}
 }
 
 func (q *workQueues) pushSnapshots(states []*execution.State) {
@@ -138,7 +139,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 	if len(output.Executed) > 0 || len(output.Decided) > 0 {
 		r.queues.publications.push(newPublication(output, r.engine.GetState()))
 	}
-	r.queues.verifications.push(listVerifications(output)...)
+	r.queues.verifications.push(output.Jobs...)
 	r.queues.pushSnapshots(output.Snapshots)
 	r.metrics.observeStages(output.Stages)
 }

@@ -11,7 +11,11 @@ import (
 
 // getProfile returns what the node publishes about its process.
 func (n *Node) getProfile() step.Profile {
-	return step.Profile{Machine: step.ComputeMachineID(cmp.Or(n.config.Machine, "validator "+n.config.Name))}
+	profile := step.Profile{Machine: step.ComputeMachineID(cmp.Or(n.config.Machine, "validator "+n.config.Name))}
+	if key, err := deriveBuildKey(); err == nil {
+		profile.Build = key.GetBuild()
+	}
+	return profile
 }
 
 // updateProfiles passes the profiles in the address book to the engine if they have changed since revision.

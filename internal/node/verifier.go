@@ -1,81 +1,35 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
-	"math"
-	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // transferCacheSize transfers, about 1 MB, are as many as the undecided chain may hold.
 const transferCacheSize = 3 * chain.DefaultBlockTransfers
 
-// verification is a block to check, or else a batch of forwarded transfers.
-type verification struct {
-	block     *chain.Block
-	transfers []chain.Transfer
-}
-
-func (v verification) getHeight() uint64 {
-	if v.block == nil {
-		return math.MaxUint64
-	}
-	return v.block.Height
-}
-
-func listVerifications(output *engine.Output) (verifications []verification) {
-	for _, block := range output.Verify {
-		verifications = append(verifications, verification{block: block})
-	}
-	if len(output.VerifyTransfers) > 0 {
-		verifications = append(verifications, verification{transfers: output.VerifyTransfers})
-	}
-	return verifications
-}
-
-// verifier checks signatures for the engine.
+// verifier runs the engine's signature jobs.
 type verifier struct {
-	queue     *workQueue[verification]
+	queue     *workQueue[*verdict.Job]
 	checker   blockChecker
 	runner    *engineRunner
 	published *publishedHead
 }
 
-// takeVerification removes and returns the one that follows previous. Blocks go lowest height first,
-// since a block gets no vote before its ancestors. Forwarded transfers take turns with them, so that a
-// collector that has fallen behind the chain still forwards.
-func takeVerification(waiting *[]verification, previous verification) verification {
-	slices.SortStableFunc(*waiting, func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
-	index := len(*waiting) - 1
-	if previous.block == nil || (*waiting)[index].block != nil {
-		index = 0
-	}
-	next := (*waiting)[index]
-	*waiting = slices.Delete(*waiting, index, index+1)
-	return next
-}
-
 func (w *verifier) run(ctx context.Context) error {
-	var waiting []verification
-	var next verification
+	var waiting verdict.Queue
 	for ctx.Err() == nil {
-		if waiting = append(waiting, w.queue.takeAll()...); len(waiting) == 0 {
-			waiting = w.queue.waitForItems(ctx)
-			continue
-		}
-		next = takeVerification(&waiting, next)
-		if next.block == nil {
-			invalidIndexes := w.checker.verifier.FindInvalid(next.transfers)
-			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmTransfers(now, invalidIndexes) })
-		} else if next.block.Height > w.published.getHead().Height {
-			isValid := w.checker.checkSignatures(next.block.Transfers)
-			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmVerified(now, next.block.ID, isValid) })
+		if waiting.Push(w.queue.takeAll()...); waiting.Len() == 0 {
+			waiting.Push(w.queue.waitForItems(ctx)...)
+		} else if job := waiting.Pop(); job.Block == nil || job.Block.Height > w.published.getHead().Height {
+			job.Run(&w.checker)
+			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
 		}
 	}
 	return nil
@@ -91,7 +45,13 @@ type blockChecker struct {
 	unverified []chain.Transfer
 }
 
-func (c *blockChecker) checkSignatures(transfers []chain.Transfer) bool {
+// FindInvalid implements verdict.Checker.
+func (c *blockChecker) FindInvalid(transfers []chain.Transfer) []int {
+	return c.verifier.FindInvalid(transfers)
+}
+
+// VerifyAll implements verdict.Checker.
+func (c *blockChecker) VerifyAll(transfers []chain.Transfer) bool {
 	if !c.cachesTransfers {
 		return c.verifier.VerifyAll(transfers)
 	}

@@ -27,24 +27,12 @@ func TestCacheAdmitsNoInvalidSignature(t *testing.T) {
 	forged[7].Signature[0]++
 	checker := blockChecker{verifier: verifier, cachesTransfers: true}
 	for round := range 2 {
-		if checker.checkSignatures(forged) {
+		if checker.VerifyAll(forged) {
 			t.Errorf("round %d: a block with an invalid signature passed", round)
 		}
-		if !checker.checkSignatures(transfers) {
+		if !checker.VerifyAll(transfers) {
 			t.Errorf("round %d: a valid block failed", round)
 		}
-	}
-}
-
-func TestForwardedTransfersTakeTurnsWithBlocks(t *testing.T) {
-	newBlock := func(height uint64) verification {
-		return verification{block: &chain.Block{Header: chain.Header{Height: height}}}
-	}
-	waiting := []verification{{}, newBlock(3), newBlock(1), newBlock(2)}
-	var next verification
-	for _, expected := range []verification{newBlock(1), {}, newBlock(2), newBlock(3)} {
-		next = takeVerification(&waiting, next)
-		require.Equal(t, expected, next)
 	}
 }
 
@@ -52,7 +40,7 @@ func TestCacheIsBounded(t *testing.T) {
 	transfers, verifier := newSignedTransfers(2*transferCacheSize + 1)
 	checker := blockChecker{verifier: verifier, cachesTransfers: true}
 	for block := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
-		if !checker.checkSignatures(block) {
+		if !checker.VerifyAll(block) {
 			t.Fatal("a valid block failed")
 		}
 	}
@@ -71,7 +59,7 @@ func BenchmarkRivalBlocks(b *testing.B) {
 			checker := blockChecker{verifier: verifier, cachesTransfers: cachesTransfers}
 			for index := 0; b.Loop(); index++ {
 				for range 3 {
-					checker.checkSignatures(blocks[index%len(blocks)])
+					checker.VerifyAll(blocks[index%len(blocks)])
 				}
 			}
 		})

@@ -167,6 +167,7 @@ func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 		Theta: cmp.Or(given.Theta, base.Theta), Epsilon: cmp.Or(given.Epsilon, base.Epsilon),
 		QueryRate: cmp.Or(given.QueryRate, base.QueryRate), Proposers: cmp.Or(given.Proposers, base.Proposers),
 		Depth: cmp.Or(given.Depth, base.Depth), SnapshotInterval: cmp.Or(given.SnapshotInterval, base.SnapshotInterval),
+		Verify: cmp.Or(given.Verify, base.Verify), SignatureBudget: cmp.Or(given.SignatureBudget, base.SignatureBudget),
 		EvictionTimeoutMs: cmp.Or(given.EvictionTimeoutMs, base.EvictionTimeoutMs), BlockTransfers: cmp.Or(given.BlockTransfers, base.BlockTransfers),
 	}
 }

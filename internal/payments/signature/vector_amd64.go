@@ -13,6 +13,14 @@ func selectImplementation(genesisHash chain.Hash, accounts chain.Accounts) imple
 	return portable
 }
 
+// GetBackend names the implementation that every Verifier of this process uses.
+func GetBackend() string {
+	if vector.IsSupported() {
+		return vector.GetBackend()
+	}
+	return "portable"
+}
+
 // vectorVerifier uses package vector, and portableVerifier for fewer than minCount transfers.
 type vectorVerifier struct {
 	portableVerifier

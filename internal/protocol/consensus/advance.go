@@ -46,7 +46,7 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
-		if c.isOwnedChild(parent, node) && !node.HasUnknownRules() {
+		if c.isOwnedChild(parent, node) && !node.HasUnknownRules() && c.syncRejection(node) {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
 	}

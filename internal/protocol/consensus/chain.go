@@ -28,6 +28,8 @@ type Chain struct {
 	rootHeader *chain.Header
 	// areSignaturesValid is nil unless SetSignatureCheck was called.
 	areSignaturesValid func([]chain.Transfer) bool
+	// buildTag names this process's build in the log. It is 0 unless SetBuild was called.
+	buildTag uint32
 
 	// isDirty says that Advance may have something to do.
 	isDirty bool
@@ -61,13 +63,21 @@ func New(context *step.Context, state *execution.State) *Chain {
 	return &Chain{step: context, state: state, tree: newTree(state, context.Parameters), snapshots: newSnapshotHashes()}
 }
 
-// Start asks for the restored blocks to be verified, since another release may have logged them.
+// Start asks for the restored blocks to be verified, since another release may have logged them. One that
+// this build has backed or reported keeps that result.
 func (c *Chain) Start() {
 	for _, node := range c.tree.nodes {
 		node.ArrivedAt = c.step.Now
 	}
-	for _, node := range c.tree.undecided {
-		c.step.Output.Verify = append(c.step.Output.Verify, node.Block)
+	for _, node := range slices.Clone(c.tree.undecided) {
+		switch node.loggedCheck {
+		case chain.BackingRecord:
+			node.status = verified
+		case chain.RejectionRecord:
+			c.rejectBlock(node, errInvalidSignature)
+		default:
+			c.step.Output.Verify = append(c.step.Output.Verify, node.Block)
+		}
 	}
 	c.log.durable, c.isDirty = c.log.issued, true
 }

@@ -28,7 +28,7 @@ func (p *logPosition) advance(record chain.Record) {
 		p.greatestLockHeight = max(p.greatestLockHeight, record.Height)
 	case chain.AcceptRecord:
 		p.acceptedHeight = max(p.acceptedHeight, record.Height)
-	case chain.BlockRecord, chain.VoteRecord:
+	case chain.BlockRecord, chain.VoteRecord, chain.BackingRecord, chain.RejectionRecord:
 	}
 }
 
@@ -62,8 +62,10 @@ type writeAheadLog struct {
 	bufferedAt time.Duration
 	// unsynced is bounded because no block attaches above the horizon, and a node whose disk has
 	// stalled stops voting.
-	unsynced        []batch
-	batchCount      uint64
+	unsynced   []batch
+	batchCount uint64
+	// rejectionBatch is the number of the batch that has, or will have, the last chain.RejectionRecord.
+	rejectionBatch  uint64
 	issued, durable logPosition
 }
 
@@ -94,6 +96,7 @@ func (c *Chain) logChoice(kind snow.ClaimKind, choice snow.Choice, decision *sno
 		recordKind = chain.LockRecord
 	}
 	c.logBlock(node)
+	c.logCheck(node, chain.BackingRecord)
 	c.appendRecord(chain.Record{Kind: recordKind, Height: node.Height, Sequence: c.log.issued.sequence + 1, Ballot: choice.Ballot, BlockID: node.ID})
 	claim := message.Claim{Height: node.Height, Parent: node.Block.Parent, Kind: kind, Choice: choice}
 	c.log.choices = append(c.log.choices, loggedChoice{decision, Backing{claim, choice.Ballot == 0 && c.isOwnedChild(c.tree.nodes[node.Block.Parent], node)}})
@@ -115,7 +118,7 @@ func (c *Chain) FlushLog(maxDelay time.Duration) {
 	if len(log.records) == 0 {
 		return
 	}
-	isAwaited := len(log.choices) > 0 || len(c.urgentHeights) > 0 && c.urgentHeights[0] <= c.tree.root.Height || c.divergence != nil
+	isAwaited := len(log.choices) > 0 || log.rejectionBatch > log.batchCount || len(c.urgentHeights) > 0 && c.urgentHeights[0] <= c.tree.root.Height || c.divergence != nil
 	if !isAwaited && !c.step.AwaitDeadline(log.bufferedAt+maxDelay) {
 		return
 	}
@@ -134,7 +137,7 @@ func (c *Chain) ConfirmSynced(batchNumber uint64) {
 			logged.decision.ConfirmDurable(logged.Kind, logged.Choice)
 			c.changes.Backed = append(c.changes.Backed, logged.Backing)
 		}
-		c.log.durable = c.log.unsynced[0].end
+		c.log.durable, c.isDirty = c.log.unsynced[0].end, c.isDirty || c.log.unsynced[0].number <= c.log.rejectionBatch
 		c.log.unsynced = slices.Delete(c.log.unsynced, 0, 1)
 	}
 	c.commitBlocks(min(c.log.durable.acceptedHeight, c.tree.root.Height))
@@ -200,6 +203,10 @@ func (c *Chain) Restore(record chain.Record) error {
 			c.tree.insert(record.Block, c.step.Now).isLogged = true
 		}
 	case node == nil:
+	case record.Kind == chain.BackingRecord || record.Kind == chain.RejectionRecord:
+		if record.Ballot == c.buildTag {
+			node.loggedCheck = record.Kind
+		}
 	case record.Kind == chain.VoteRecord:
 		c.tree.nodes[node.Block.Parent].decision.RestoreVote(choice)
 	case record.Kind == chain.LockRecord:

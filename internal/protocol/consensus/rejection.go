@@ -14,6 +14,31 @@ func (c *Chain) SetSignatureCheck(areValid func([]chain.Transfer) bool) {
 	c.areSignaturesValid = areValid
 }
 
+// SetBuild must precede Restore. It makes the validator's check of a block's signatures final for that build,
+// across restarts. A check that relies on verdicts is random, and if one validator could both back a block and
+// report it, a forgery that is found late would void the lock of a quorum.
+func (c *Chain) SetBuild(build uint64) { c.buildTag = uint32(build) | 1 }
+
+// logCheck logs what this build has concluded about the signatures of node, unless the log has that.
+func (c *Chain) logCheck(node *Node, kind chain.RecordKind) (isAppended bool) {
+	if c.buildTag == 0 || node.loggedCheck == kind {
+		return false
+	}
+	c.logBlock(node)
+	node.loggedCheck = kind
+	c.appendRecord(chain.Record{Kind: kind, Height: node.Height, Sequence: c.log.issued.sequence, Ballot: c.buildTag, BlockID: node.ID})
+	return true
+}
+
+// syncRejection reports whether peers may hear that node is invalid here. For an invalid signature, it
+// first has that synced. Every other fault follows from the block, its ancestors and the binary alone.
+func (c *Chain) syncRejection(node *Node) (isDurable bool) {
+	if errors.Is(node.fault, errInvalidSignature) && c.logCheck(node, chain.RejectionRecord) {
+		node.rejectionBatch, c.log.rejectionBatch = c.log.batchCount+1, c.log.batchCount+1
+	}
+	return node.rejectionBatch <= c.log.batchCount-uint64(len(c.log.unsynced))
+}
+
 // recheckSignatures rejects node if an earlier process diverged over its signatures, and this release does too.
 func (c *Chain) recheckSignatures(node *Node, acceptance chain.Record) (areValid bool) {
 	if acceptance.Ballot != chain.RejectedSignatureBallot || c.areSignaturesValid == nil || c.areSignaturesValid(node.Block.Transfers) {

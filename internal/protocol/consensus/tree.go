@@ -35,6 +35,10 @@ type Node struct {
 	// fault says why status is invalid.
 	fault    error
 	isLogged bool
+	// loggedCheck is 0, or the chain.BackingRecord or chain.RejectionRecord that this build has logged for the
+	// block. A rejection is synced with the batch whose number is rejectionBatch, which is 0 if it was restored.
+	loggedCheck    chain.RecordKind
+	rejectionBatch uint64
 	// decision chooses among this block's children. parentDecision chose this block, and is kept
 	// for a while after that because slower peers still pool its tallies.
 	decision, parentDecision *snow.Decision

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/proposer"
@@ -98,12 +99,17 @@ func (s *script) restart(invalidName string) {
 	s.engine.Start(s.now)
 	s.loggedHeight = s.engine.GetState().Height
 	for _, record := range s.synced {
-		s.engine.ConfirmVerified(s.now, record.BlockID, s.names[record.BlockID] != invalidName)
+		s.confirmBlock(record.BlockID, s.names[record.BlockID] != invalidName)
 	}
 	if s.engine.GetStatus(s.now).Health != engine.Diverged {
 		s.answerRound("")
 		s.settle()
 	}
+}
+
+// confirmBlock reports the result of a block's signature check.
+func (s *script) confirmBlock(id chain.Hash, isValid bool) {
+	s.engine.ConfirmJob(s.now, &verdict.Job{Block: &chain.Block{ID: id}, Result: verdict.Result{IsValid: isValid}})
 }
 
 // step steps the engine and confirms syncs until it has nothing more to do at this instant.
@@ -112,7 +118,7 @@ func (s *script) step() {
 		output := s.engine.Step(s.now)
 		s.readOutput(output)
 		if len(output.VerifyTransfers) > 0 {
-			s.engine.ConfirmTransfers(s.now, nil)
+			s.engine.ConfirmJob(s.now, &verdict.Job{Transfers: output.VerifyTransfers})
 		} else if len(s.unsynced) > 0 && !s.isDiskFrozen {
 			s.synced, s.unsynced = append(s.synced, s.unsynced...), nil
 			s.engine.ConfirmSynced(s.now, s.lastBatch)

@@ -5,7 +5,7 @@
 // the same code and a seed replays a run. It is not safe for concurrent use.
 //
 // The engine only coordinates. Each of the packages consensus, peers, readiness, fetch, aggregate, poll,
-// forward, membership and propose owns its state, and uses only those that precede it in this list.
+// verification, forward, membership and propose owns its state, and uses only those that precede it in this list.
 //
 // Times are durations on any monotonic clock. They affect speed, never safety.
 package engine
@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/aggregate"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/fetch"
@@ -29,6 +30,7 @@ import (
 	"rowena.example/snownet/internal/protocol/propose"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/step"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 // Config is what an Engine needs besides its state.
@@ -43,6 +45,8 @@ type Config struct {
 	RootHeader *chain.Header
 	// IsDiskUnverified says that the machine shows signs of a restore or of damage, which may have cost votes.
 	IsDiskUnverified bool
+	// Authority issues and counts this process's verdicts. If it is nil, the node verifies every signature.
+	Authority *verdict.Authority
 	// Timing defaults to step.DefaultTiming.
 	Timing step.Timing
 }
@@ -56,6 +60,7 @@ type Engine struct {
 	fetcher    *fetch.Fetcher
 	aggregator *aggregate.Aggregator
 	poller     *poll.Poller
+	verifier   *verification.Verifier
 	forwarder  *forward.Forwarder
 	membership *membership.Membership
 	proposer   *propose.Proposer
@@ -87,6 +92,7 @@ func New(config Config, state *execution.State) *Engine {
 	e.fetcher = fetch.New(e.step, e.chain, e.peers)
 	e.aggregator = aggregate.New(e.step, e.chain, e.peers)
 	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
+	e.verifier = verification.New(e.step, e.chain, e.peers, config.Authority)
 	e.forwarder = forward.New(e.step, e.chain, e.peers)
 	e.membership = membership.New(e.step, e.chain, e.peers, e.gates)
 	e.proposer = propose.New(e.step, propose.Parts{
@@ -135,6 +141,7 @@ func (e *Engine) Step(now time.Duration) *Output {
 		_, hasPooledWork := e.forwarder.GetWork()
 		e.poller.StartRounds(hasPooledWork || e.forwarder.CountPending() > 0 || e.membership.HasWork())
 	}
+	e.verifier.Step()
 	e.chain.FlushLog(e.getMaxLogDelay())
 	return e.step.TakeOutput()
 }
@@ -179,6 +186,7 @@ func (e *Engine) applyChanges() {
 		e.gates.NoteProgress()
 		e.membership.NoteCommitted(changes.Committed)
 	}
+	e.verifier.NoteChanges(&changes)
 	e.forwarder.NoteChanges(&changes)
 	e.proposer.NoteChanges(&changes)
 	e.peers.Refresh()

@@ -5,6 +5,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/membership"
 )
 
@@ -16,19 +17,15 @@ func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Dur
 	return e.forwarder.Submit(&transfer, age)
 }
 
-// ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
-// Output.VerifyTransfers.
-func (e *Engine) ConfirmTransfers(now time.Duration, invalidIndexes []int) {
+// ConfirmJob takes one of Output.Jobs, which the driver has run.
+func (e *Engine) ConfirmJob(now time.Duration, job *verdict.Job) {
 	e.setTime(now)
-	for _, notice := range e.forwarder.ConfirmTransfers(invalidIndexes) {
+	if e.verifier.ConfirmJob(job) {
+		return
+	}
+	for _, notice := range e.forwarder.ConfirmTransfers(job.InvalidIndexes) {
 		e.proposer.ReceiveNotice(notice)
 	}
-}
-
-// ConfirmVerified reports whether every signature of a block from Output.Verify is valid.
-func (e *Engine) ConfirmVerified(now time.Duration, blockID chain.Hash, valid bool) {
-	e.setTime(now)
-	e.chain.ConfirmVerified(blockID, valid)
 }
 
 // ImportAccepted accepts consecutive blocks that the driver has confirmed the network accepted.

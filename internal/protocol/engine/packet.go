@@ -25,6 +25,7 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 				e.query.Branch.Stances = e.query.Branch.Stances[:0]
 			}
 			e.poller.ReceiveQuery(from, &e.query)
+			e.verifier.AnswerQuery(from)
 		}
 	case message.KindAnswer:
 		e.answer.Read(&reader)
@@ -56,6 +57,22 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		}
 		if e.admitPacket(from, &reader, epoch) {
 			e.forwarder.ReceiveTransfers(from, &batch)
+		}
+	case message.KindVerdictRequest:
+		request := message.ReadVerdictRequest(&reader)
+		if err := e.chain.GetState().CheckAccounts(request.Transfers); err != nil {
+			reader.Fail("%w", err)
+		}
+		if e.admitPacket(from, &reader, epoch) {
+			e.verifier.ReceiveRequest(from, &request)
+		}
+	case message.KindVerdictReply:
+		if reply := message.ReadVerdictReply(&reader); e.admitPacket(from, &reader, epoch) {
+			e.verifier.ReceiveReply(from, reply)
+		}
+	case message.KindForgery:
+		if claim := message.ReadForgery(&reader); e.admitPacket(from, &reader, epoch) {
+			e.verifier.ReceiveForgery(claim)
 		}
 	case message.KindOffer:
 		if offer := message.ReadOffer(&reader); e.admitPacket(from, &reader, epoch) {

@@ -68,7 +68,7 @@ func (s *script) runCommand(data *datadriven.TestData) {
 		s.transcript.Reset()
 		fmt.Fprintln(&s.transcript, "undecided blocks:", s.engine.GetStatus(s.now).UndecidedBlocks)
 	case "verify":
-		s.engine.ConfirmVerified(s.now, s.blocks[data.CmdArgs[0].Key].ID, !data.HasArg("invalid"))
+		s.confirmBlock(s.blocks[data.CmdArgs[0].Key].ID, !data.HasArg("invalid"))
 	case "round":
 		if s.answerRound(data.Input); data.HasArg("unstepped") {
 			return

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 // Health is a node's verdict on itself.
@@ -67,6 +68,9 @@ type Status struct {
 	Demotions []peers.Demotion
 	// InvalidProposals outlast their demotions.
 	InvalidProposals []peers.InvalidProposal
+	// Forgeries are the invalid signatures that had enough verdicts. IsOverBudget says that the node relies on verdicts.
+	Forgeries    []verification.Forgery
+	IsOverBudget bool
 	// Bottleneck names the stage that limits an overloaded network, or is empty.
 	Bottleneck string
 
@@ -116,6 +120,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		PendingTransfers: e.forwarder.CountPending(), PooledTransfers: e.forwarder.CountPooled(),
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
+	status.Forgeries, status.IsOverBudget = e.verifier.ListForgeries(), e.verifier.IsOverBudget()
 	status.Voting = status.Member && e.gates.CanVote() && !isHalted
 	if len(roles.Proposers) > 0 {
 		status.Proposer = e.peers.GetRoster().GetMember(roles.Proposers[0]).Name

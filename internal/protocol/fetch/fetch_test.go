@@ -84,7 +84,8 @@ func TestUnacknowledgedDelegateIsReplaced(t *testing.T) {
 }
 
 func TestFenceStopsOnlyWhatComesFromTheProposerItself(t *testing.T) {
-	const fenced, other = 2, 3
+	selfID := parttest.New(t, 9).Self.ID // It follows from the genesis hash.
+	fenced, other := selfID%9+1, (selfID+1)%9+1
 	for name, test := range map[string]struct {
 		from                     chain.ValidatorID
 		fenceAge                 time.Duration

@@ -11,6 +11,8 @@
 //	change     rosterChange
 //	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
+//	verdict    stamp(8) build(8) count(4) transfer... in a request, and stamp(8) machine(8) tag(16) in its reply
+//	forgery    blockID(32) index(4)
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
 //
 // A stream message is a BlockPrefix and its block or a delta, or a transfers packet of any size. An empty message is ignored.
@@ -51,6 +53,9 @@ const (
 	KindBackers
 	KindReceiptRequest
 	KindReceiptReply
+	KindVerdictRequest
+	KindVerdictReply
+	KindForgery
 )
 
 // IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.

@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/verdict"
 )
 
 // Datagram is a payload for one peer's ReceiveDatagram. It may be lost, duplicated or reordered.
@@ -38,11 +39,13 @@ func (m *Message) GetBody() []byte {
 type Output struct {
 	Datagrams []Datagram
 	Messages  []Message
-	// Verify lists blocks whose signatures the driver checks and reports with ConfirmVerified.
+	// Jobs are the signature checks that the driver runs, and then passes to ConfirmJob.
+	Jobs []*verdict.Job
+	// Verify lists the blocks among Jobs. Drivers ignore it.
 	Verify []*chain.Block
-	// VerifyTransfers is a batch whose signatures the driver checks and reports with ConfirmTransfers.
-	// The engine asks for one batch at a time, and the driver may keep the slice.
+	// VerifyTransfers are the forwarded transfers among Jobs, and VerifyParts their verdicts. Drivers ignore both.
 	VerifyTransfers []chain.Transfer
+	VerifyParts     []chain.Part
 	// Records are appended to the log. Once they and all earlier ones are synced, the driver calls
 	// ConfirmSynced(Batch). It may sync several batches together and confirm only the last.
 	Records []chain.Record
@@ -100,6 +103,12 @@ type Counters struct {
 	SampledAcceptances, CountedAcceptances, AdoptedAcceptances uint64
 	// RouteTimeouts and RelayTimeouts count the transfer packets and blocks that were not acknowledged in time.
 	RouteTimeouts, RelayTimeouts uint64
+	// VerifiedSignatures were checked here, clients' own apart, and CoveredSignatures were left to verdicts.
+	VerifiedSignatures, CoveredSignatures uint64
+	// VerdictTimeouts counts late verifiers, and IncompleteVerdicts the batches that left without all verdicts of some build.
+	IssuedVerdicts, VerdictTimeouts, IncompleteVerdicts uint64
+	// ForgeriesWithVerdicts counts the blocks in which an invalid signature had enough verdicts.
+	ForgeriesWithVerdicts uint64
 	// Demotions counts the proposers that were replaced within their term.
 	Demotions uint64
 	// RivalHeights counts the decided heights that had several valid blocks, and NearEvenSplits those

@@ -40,6 +40,11 @@ type Timing struct {
 
 	// The relay.
 
+	// Verdicts.
+
+	// A batch waits up to MaxVerdictWait for the verdicts of a build that P3 needs, and up to MinorVerdictWait for another's.
+	MaxVerdictWait, MinorVerdictWait time.Duration
+
 	// Forwarding.
 }
 
@@ -60,6 +65,8 @@ func DefaultTiming() Timing {
 		AggregationDelay: 10 * time.Millisecond,
 
 		// The relay.
+
+		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 
 		// Forwarding.
 	}

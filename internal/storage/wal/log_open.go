@@ -235,7 +235,7 @@ func (c *linkageChecker) checkRecord(record chain.Record, path string) error {
 		if !hasGap {
 			c.acceptedHeight = max(c.acceptedHeight, record.Height)
 		}
-	case chain.VoteRecord, chain.LockRecord:
+	case chain.VoteRecord, chain.LockRecord, chain.BackingRecord, chain.RejectionRecord:
 		return nil
 	}
 	if hasGap {

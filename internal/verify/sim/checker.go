@@ -127,9 +127,10 @@ func (k *checker) checkSynced(n *node, records []chain.Record) {
 			k.fail("%s backed block %d (%s), which is not on its disk", n.name, record.Height, record.BlockID)
 			return
 		}
-		if record.Kind == chain.AcceptRecord {
+		switch record.Kind {
+		case chain.AcceptRecord:
 			k.checkAcceptance(n, history)
-		} else {
+		case chain.VoteRecord, chain.LockRecord:
 			k.checkChoice(n, history, record)
 		}
 	}

@@ -52,6 +52,7 @@ type Cluster struct {
 	sites        []int
 	timing       step.Timing
 	genesis      *chain.Genesis
+	accounts     chain.Accounts
 	genesisState *execution.State
 	// format is the highest one that a process proposes if it starts now.
 	format chain.FormatVersion
@@ -98,7 +99,7 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 	if c.genesis, err = chain.NewGenesis(config.parameters, accounts, validators); err != nil {
 		return nil, err
 	}
-	c.genesisState = execution.NewState(c.genesis, accounts)
+	c.genesisState, c.accounts = execution.NewState(c.genesis, accounts), accounts
 	c.checker = newChecker(c)
 	for _, n := range c.nodes {
 		c.schedule(c.drawDuration(0, 50*time.Millisecond), n.start)

@@ -105,7 +105,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config := engine.Config{
 		Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified,
-		Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
+		Authority: n.newAuthority(), Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
 	}
 	n.process = process{
 		engine:    engine.New(config, state),

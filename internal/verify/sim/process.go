@@ -110,7 +110,7 @@ func (n *node) runTurn() bool {
 	}
 	n.admitSubmissions()
 	n.verifySignatures()
-	return len(n.verifier.queue) > 0 || len(n.submissions) > 0
+	return n.verifier.hasWork() || len(n.submissions) > 0
 }
 
 func (n *node) readSocket() {

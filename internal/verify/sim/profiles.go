@@ -16,7 +16,9 @@ type profileBook struct {
 	isShared bool
 }
 
-func (n *node) getProfile() step.Profile { return step.Profile{Machine: n.machine.id} }
+func (n *node) getProfile() step.Profile {
+	return step.Profile{Machine: n.machine.id, Build: n.release.getKey().GetBuild()}
+}
 
 // publishProfile makes the node's profile reach each peer at its next supervision.
 func (n *node) publishProfile() {

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/payments/verdict"
 )
 
 // release is the binary that a node runs.
@@ -14,6 +16,8 @@ type release struct {
 	pay func(*ledger.Overlay, chain.Payment) chain.Outcome
 	// acceptsForgeries and rejectsSomeSignatures are the two kinds of a wrong signature check.
 	acceptsForgeries, rejectsSomeSignatures bool
+	// skipsAtRandom limits acceptsForgeries to three checks in four.
+	skipsAtRandom bool
 }
 
 // A wrong rule applies to one nonce in faultPeriod, so the releases agree on some blocks.
@@ -61,6 +65,21 @@ func (r *release) buildRuleTable() ledger.RuleTable {
 		}
 	}
 	return table
+}
+
+func (r *release) getKey() verdict.Key { return verdict.DeriveKey([]byte(r.name)) }
+
+func (n *node) newAuthority() *verdict.Authority {
+	return &verdict.Authority{Key: n.release.getKey(), Machine: uint64(n.machine.id), GenesisHash: n.cluster.genesis.Hash, PublicKeys: n.cluster.accounts}
+}
+
+// acceptsSignature is the node's signature check, with the faults that are not deterministic.
+func (n *node) acceptsSignature(transfer *chain.Transfer) bool {
+	if n.release.skipsAtRandom && isForged(transfer) {
+		n.verifier.checkCount++
+		return rand.NewPCG(uint64(n.disk.id), n.verifier.checkCount).Uint64()%4 != 0
+	}
+	return n.machine.acceptsForgeries && isForged(transfer) || n.release.acceptsSignature(transfer)
 }
 
 // acceptsSignature is the release's signature check.

@@ -1,18 +1,20 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // A simulated signature is requestIndex(4) isForged(1) signatureMarker. The marker reveals transfers in a datagram.
 const forgedByteIndex, signatureMarker = 4, "simulated signature"
+
+// Hashing coveredPerSignature transfers for their verdicts costs as much as one signature.
+const coveredPerSignature = 32
 
 func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
 	transfer := chain.Transfer{Payment: payment}
@@ -37,81 +39,75 @@ func getRequestIndex(transfer *chain.Transfer) int {
 	return int(binary.BigEndian.Uint32(transfer.Signature[:]))
 }
 
-// verification is the signatures of a block, or of forwarded transfers if block is nil.
-type verification struct {
-	block     *chain.Block
-	transfers []chain.Transfer
-}
-
-func (v verification) getHeight() uint64 {
-	if v.block == nil {
-		return math.MaxUint64
-	}
-	return v.block.Height
-}
-
-// verifier is the driver's worker that checks signatures: of blocks, lowest height first, and in turn with them of forwarded transfers.
+// verifier is the driver's worker that runs the engine's signature jobs.
 type verifier struct {
-	queue []verification
-	// checkedCount transfers of queue[0] are done, and those at invalidIndexes have failed.
-	checkedCount   int
-	invalidIndexes []int
+	queue verdict.Queue
+	// current has its result, and the core has yet to be charged for unpaidCount of its signatures.
+	current     *verdict.Job
+	unpaidCount int
+	// checkCount is the number of signatures that the process has checked, which varies a random fault.
+	checkCount uint64
 	// cache has one bit for each request whose signature the process has verified.
 	cache []uint64
 }
 
+func (v *verifier) hasWork() bool { return v.current != nil || v.queue.Len() > 0 }
+
 func (n *node) queueVerification(output *engine.Output) {
-	v := &n.verifier
-	if len(output.Verify) == 0 && len(output.VerifyTransfers) == 0 {
+	if len(output.Jobs) == 0 {
 		return
 	}
-	startedCount := min(len(v.queue), 1) // The worker has taken the first.
-	for _, block := range output.Verify {
-		v.queue = append(v.queue, verification{block, block.Transfers})
-	}
-	if len(output.VerifyTransfers) > 0 {
-		v.queue = append(v.queue, verification{transfers: output.VerifyTransfers})
-	}
-	slices.SortStableFunc(v.queue[startedCount:], func(a, b verification) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
-	if !n.isQueued {
+	if n.verifier.queue.Push(output.Jobs...); !n.isQueued {
 		n.scheduleTask(0, func() {}) // Serial code has stepped the engine outside a turn, and must wake the process.
 	}
 }
 
-// verifySignatures continues with the first queued verification for up to one time slice.
-func (n *node) verifySignatures() {
-	v, m := &n.verifier, n.machine
-	if len(v.queue) == 0 {
-		return
-	}
-	current, signatureCount := v.queue[0], 0
-	usesCache := current.block != nil && n.cluster.genesis.Parameters.Proposers > 1
-	for ; v.checkedCount < len(current.transfers) && signatureCount < signaturesPerTurn; v.checkedCount++ {
-		transfer := &current.transfers[v.checkedCount]
-		if !n.release.acceptsSignature(transfer) || current.block == nil && getRequestIndex(transfer)*37%100 < n.sickness.omittedPercent {
-			v.invalidIndexes = append(v.invalidIndexes, v.checkedCount)
+// jobChecker is a node's signature check for its current job.
+type jobChecker struct{ *node }
+
+func (c jobChecker) VerifyAll(transfers []chain.Transfer) bool {
+	return len(c.FindInvalid(transfers)) == 0
+}
+
+func (c jobChecker) FindInvalid(transfers []chain.Transfer) (invalidIndexes []int) {
+	v := &c.verifier
+	isBlock := v.current.Block != nil
+	usesCache := isBlock && c.cluster.genesis.Parameters.Proposers > 1
+	for index := range transfers {
+		transfer := &transfers[index]
+		if !c.acceptsSignature(transfer) || !isBlock && getRequestIndex(transfer)*37%100 < c.sickness.omittedPercent {
+			invalidIndexes = append(invalidIndexes, index)
 		}
 		if !usesCache || v.addToCache(getRequestIndex(transfer)) {
-			signatureCount++
+			v.unpaidCount++
 		}
 	}
-	if m.chargeCost(signatureCost, signatureCount); v.checkedCount < len(current.transfers) {
+	return invalidIndexes
+}
+
+// verifySignatures continues with the current job for up to one time slice.
+func (n *node) verifySignatures() {
+	v, m := &n.verifier, n.machine
+	if !v.hasWork() {
 		return
 	}
-	invalidIndexes := v.invalidIndexes
-	v.queue, v.checkedCount, v.invalidIndexes = slices.Delete(v.queue, 0, 1), 0, nil
-	if last := len(v.queue) - 1; current.block != nil && last > 0 && v.queue[last].block == nil {
-		v.queue = slices.Concat(v.queue[last:], v.queue[:last])
+	if v.current == nil {
+		v.current = v.queue.Pop()
+		v.current.Run(jobChecker{n})
+		v.unpaidCount += v.current.CoveredCount / coveredPerSignature
 	}
+	signatureCount := min(v.unpaidCount, signaturesPerTurn)
+	m.chargeCost(signatureCost, signatureCount)
+	if v.unpaidCount -= signatureCount; v.unpaidCount > 0 {
+		return
+	}
+	job := v.current
+	v.current = nil
 	confirm := func() {
-		if current.block == nil {
-			n.engine.ConfirmTransfers(n.readClock(), invalidIndexes)
-		} else {
-			n.engine.ConfirmVerified(n.readClock(), current.block.ID, len(invalidIndexes) == 0)
-		}
+		n.engine.ConfirmJob(n.readClock(), job)
 		n.step()
 	}
-	if m.costScale > 0 || current.block == nil {
+	if m.costScale > 0 || job.Block == nil {
 		confirm()
 	} else { // Without a delay, a block's verification on an infinitely fast machine would never race with anything.
 		n.scheduleTask(m.drawDuration(time.Millisecond, 10*time.Millisecond), confirm)

@@ -14,6 +14,14 @@ var (
 // IsSupported reports whether this processor and operating system can run the package.
 func IsSupported() bool { return hasIFMA || hasAVX2 }
 
+// GetBackend names the kernels that run.
+func GetBackend() string {
+	if usesIFMA {
+		return "ifma"
+	}
+	return "avx2"
+}
+
 // In all kernels an output may be the same variable as an input, and every count must be positive.
 
 // addFields sets out to the tight sum of loose elements.
