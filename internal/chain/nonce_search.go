@@ -1,17 +1,18 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// FindEncodedNonceUse returns the use of key in an encoded block, given one byte for each outcome.
-// It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
-func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use NonceUse, isFound bool, err error) {
+// ScanPayments calls visit for each transfer of an encoded block, given one byte for each outcome, until visit returns
+// false. It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
+func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, payment Payment, outcome Outcome) bool) (Header, error) {
 	header, _, err := DecodeHeader(encodedBlock)
 	if err != nil {
-		return NonceUse{}, false, err
+		return header, err
 	}
 	reader := wire.NewReader(encodedBlock[header.Size():])
 	for range reader.ReadCount(minRosterChangeSize) {
@@ -22,20 +23,35 @@ func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use Nonce
 	}
 	transactions := reader.ReadRest()
 	if err := reader.Finish(); err != nil {
-		return NonceUse{}, false, err
+		return header, err
 	}
 	for index, outcome := range outcomes {
 		fieldsOffset := getFieldsOffset(header.Format, transactions)
 		if len(transactions) < fieldsOffset+TransferSize {
-			return NonceUse{}, false, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
+			return header, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
 		}
-		if decodeNonceKey(transactions[fieldsOffset:]) == key && Outcome(outcome).UsesNonce() {
-			reader = wire.NewReader(transactions[:fieldsOffset+TransferSize])
-			payment, _ := readTransfer(&reader, header.Format)
-			err := reader.Finish()
-			return NonceUse{Payment: payment, Height: header.Height, Outcome: Outcome(outcome)}, err == nil, err
+		var reference uint64
+		if fieldsOffset > referenceSize {
+			reference = binary.BigEndian.Uint64(transactions[fieldsOffset-referenceSize:])
+		}
+		if !visit(index, decodePayment(transactions[fieldsOffset:], reference), Outcome(outcome)) {
+			break
 		}
 		transactions = transactions[fieldsOffset+TransferSize:]
 	}
-	return NonceUse{}, false, nil
+	return header, nil
+}
+
+// FindEncodedNonceUse returns the use of key among the inputs of ScanPayments.
+func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use NonceUse, isFound bool, err error) {
+	header, err := ScanPayments(encodedBlock, outcomes, func(_ int, payment Payment, outcome Outcome) bool {
+		if isFound = payment.NonceKey() == key && outcome.UsesNonce(); isFound {
+			use = NonceUse{Payment: payment, Outcome: outcome}
+		}
+		return !isFound
+	})
+	if isFound {
+		use.Height = header.Height
+	}
+	return use, isFound, err
 }

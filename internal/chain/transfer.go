@@ -66,11 +66,6 @@ func decodePayment(data []byte, reference uint64) Payment {
 	}
 }
 
-// decodeNonceKey is decodePayment for only the fields of the NonceKey.
-func decodeNonceKey(data []byte) NonceKey {
-	return NonceKey{binary.BigEndian.Uint32(data), binary.BigEndian.Uint64(data[16:])}
-}
-
 // GetMinFormat returns the lowest format whose blocks can hold p.
 func (p Payment) GetMinFormat() FormatVersion {
 	if p.Reference != 0 {
