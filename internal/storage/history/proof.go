@@ -219,18 +219,22 @@ func (h *History) markProven(stored *segment, height uint64) {
 // proveAppended decides the withheld blocks at the height of block, which is accepted. Another child of its
 // parent is ErrForked: this disk accepted that one before it lost its log.
 func (h *History) proveAppended(block *chain.Block) error {
+	var holders []*segment
 	hasConflict := false
 	for _, stored := range h.listSegments() {
 		if !stored.hasWithheld() || !stored.getUnknownRange().Contains(block.Height) {
 			continue
 		}
 		if _, id := stored.readUncheckedHeader(stored.getOrdinal(block.Height)); id == block.ID {
-			h.markProven(stored, block.Height)
+			holders = append(holders, stored)
 		} else if header, id, err := h.readSegmentHeader(stored, block.Height); err == nil && header.Parent == block.Parent {
 			return fmt.Errorf("%w: height %d holds %s, not %s", storage.ErrForked, block.Height, id, block.ID)
 		} else {
 			hasConflict = true
 		}
+	}
+	for _, stored := range holders { // After ErrForked the head stays below block, so no copy of it may be served.
+		h.markProven(stored, block.Height)
 	}
 	if !hasConflict {
 		return nil
