@@ -155,6 +155,8 @@ type Status struct {
 	Collectors []string `json:"collectors,omitempty"`
 
 	Demotions        []Demotion        `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
+	ReliesOnVerdicts bool              `json:"relies_on_verdicts,omitempty" doc:"Whether the rate exceeds the signature budget, so that the node leaves signatures to its peers' verdicts."`
+	Forgeries        []Forgery         `json:"forgeries,omitempty" doc:"Up to 16 invalid signatures on which three machines had issued verdicts, which is outside the fault model. Oldest first."`
 	InvalidProposals []InvalidProposal `json:"invalid_proposals,omitempty" doc:"The last invalid block of each of up to 16 proposers, oldest first. Unlike demotions, these do not expire."`
 	Bottleneck       string            `json:"bottleneck,omitempty" doc:"While the network or this node is overloaded, the stage that holds transfers back, in English."`
 
@@ -199,6 +201,14 @@ type Demotion struct {
 	Name   string `json:"name"`
 	Fault  string `json:"fault" doc:"What the proposer did, in English."`
 	Height uint64 `json:"height"`
+}
+
+// Forgery names a transfer of a block whose signature the reporting node finds invalid.
+type Forgery struct {
+	Height     uint64 `json:"height"`
+	BlockID    string `json:"block_id"`
+	Index      int    `json:"index" doc:"The transfer's index in the block."`
+	TransferID string `json:"transfer_id"`
 }
 
 // InvalidProposal describes a block that the reporting node has rejected.

@@ -51,6 +51,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} disagrees with the network. Stop the rollout of its release."
+      - alert: SnownetForgeryWithVerdicts
+        expr: snownet_forgeries_with_verdicts_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has found an invalid signature that three machines had found valid."
       - alert: SnownetNodeDown
         expr: up{job="snownet"} == 0
         for: 2m

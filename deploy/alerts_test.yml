@@ -59,6 +59,7 @@ tests:
       - {series: 'snownet_health{health="lagging"}', values: 1x60}
       - {series: snownet_disk_free_bytes, values: 1000x60}
       - {series: snownet_damaged_files_total, values: 1x60}
+      - {series: snownet_forgeries_with_verdicts_total, values: 1x60}
       - {series: snownet_clock_skew_seconds, values: 60x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -69,6 +70,7 @@ tests:
           - {labels: '{alertname="SnownetTransfersSlow"}', value: 1}
           - {labels: '{alertname="SnownetTransfersRefused"}', value: 1}
           - {labels: '{alertname="SnownetNodeDiverged"}', value: 1}
+          - {labels: '{alertname="SnownetForgeryWithVerdicts"}', value: 1}
           - {labels: '{alertname="SnownetNodeDown"}', value: 1}
           - {labels: '{alertname="SnownetNodeNotReady"}', value: 1}
           - {labels: '{alertname="SnownetDiskNearlyFull"}', value: 1}

@@ -145,6 +145,9 @@ func (h *healthMonitor) reportStarting(phase statesync.Phase, reason string) {
 func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress, checkedAt time.Duration) {
 	h.invalidProposals.addProposals(status.InvalidProposals)
 	diskFault := h.describeDiskFault()
+	if status.Counters.ForgeriesWithVerdicts > h.getReport().engine.Counters.ForgeriesWithVerdicts {
+		h.logger.Error(describeForgery(status.Forgeries[len(status.Forgeries)-1]))
+	}
 	h.updateReport(func(report *healthReport) {
 		*report = decideHealth(*report, status, progress, diskFault)
 		// The node votes meanwhile, since the chain may need it to get there. With a wrong snapshot it rejects that block.

@@ -124,6 +124,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}{
 		{"ready", "1 if /readyz succeeds.", convertBool(client.IsServing(status.Health))},
 		{"overloaded", "1 if the status names a bottleneck.", convertBool(status.Bottleneck != "")},
+		{"relies_on_verdicts", "1 if the rate exceeds the signature budget.", convertBool(status.ReliesOnVerdicts)},
 		{"demoted_proposers", "Proposers that this node passes over.", float64(len(status.Demotions))},
 		{"accepted_height", "Highest durably accepted block.", float64(status.AcceptedHeight)},
 		{"lag_seconds", "Time since a peer first reported a height that this node lacks.", float64(status.LagMs) / 1000},

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/verification"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -47,6 +48,7 @@ func (n *Node) GetStatus() client.Status {
 	for _, demotion := range report.engine.Demotions {
 		status.Demotions = append(status.Demotions, client.Demotion{Name: demotion.Name, Fault: string(demotion.Fault), Height: demotion.Height})
 	}
+	n.addVerdictStatus(&status, &report.engine)
 	status.InvalidProposals = n.health.invalidProposals.listProposals()
 	status.MemoryBytes, status.PeakMemoryBytes = readResidentBytes()
 	if !report.head.BlockID.IsZero() {
@@ -69,6 +71,23 @@ func (n *Node) GetStatus() client.Status {
 	}
 	status.Sync = newSyncStatus(report.progress)
 	return status
+}
+
+func (n *Node) addVerdictStatus(status *client.Status, report *engine.Status) {
+	status.ReliesOnVerdicts = report.IsOverBudget
+	for _, forgery := range report.Forgeries {
+		status.Forgeries = append(status.Forgeries, client.Forgery{
+			Height: forgery.Height, BlockID: forgery.BlockID.String(), Index: forgery.Index, TransferID: forgery.Payment.FormatID(n.config.GenesisHash),
+		})
+	}
+	if len(report.Forgeries) > 0 {
+		status.Warnings = append(status.Warnings, describeForgery(report.Forgeries[0]))
+	}
+}
+
+func describeForgery(forgery verification.Forgery) string {
+	return fmt.Sprintf("transfer %d of block %d (%s) has an invalid signature, although three machines found it valid; if that block is accepted, the transfer stands. "+
+		"Check the machines and this release", forgery.Index, forgery.Height, forgery.Payment.Describe())
 }
 
 func newSyncStatus(progress statesync.Progress) client.SyncStatus {

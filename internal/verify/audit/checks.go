@@ -47,6 +47,7 @@ var (
 	checkHashLink     = defineCheck(agreement, "hash_link")
 	checkChainPrefix  = defineCheck(agreement, "chain_prefix")
 	checkDivergence   = defineCheck(agreement, "divergence")
+	checkForgery      = defineCheck(agreement, "forgery")
 	checkDigest       = defineCheck(agreement, "digest")
 	checkOutcome      = defineCheck(agreement, "outcome")
 	checkDoubleSpend  = defineCheck(agreement, "double_spend")

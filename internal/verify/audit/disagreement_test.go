@@ -95,3 +95,9 @@ func TestDisagreementDoesNotCoverAViolationBeforeTheFirstRejection(t *testing.T)
 		assert.LessOrEqual(t, promise.ViolationCount, 1, "the transfer during the disagreement is no violation")
 	}
 }
+
+func TestForgeryThatANodeFoundLateFailsTheAudit(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.nodes[1].forgeries = []client.Forgery{{Height: 2, TransferID: "forged"}}
+	checkVerdict(t, n.runAudit(), agreement, finding.Fail, "transfer forged in block 2")
+}

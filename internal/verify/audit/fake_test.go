@@ -58,6 +58,7 @@ type fakeNode struct {
 	knownArchives    []string
 	invalidProposals []client.InvalidProposal
 	archiveSet       *client.ArchiveSet
+	forgeries        []client.Forgery
 	// editPage changes the answer to a request for the account table.
 	editPage func(client.AccountPage) any
 }
@@ -362,7 +363,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return []any{client.Status{
 			Archive: node.isArchive, HistoryRanges: ranges, Disagreement: node.disagreement, Epoch: node.epoch,
-			KnownArchives: node.knownArchives, ArchiveSet: node.archiveSet, InvalidProposals: node.invalidProposals,
+			KnownArchives: node.knownArchives, ArchiveSet: node.archiveSet, InvalidProposals: node.invalidProposals, Forgeries: node.forgeries,
 			Name: node.name, GenesisHash: n.genesis.Hash.String(), Health: node.health, HistoryFromHeight: historyFrom,
 			AcceptedHeight: height, AcceptedBlockID: n.getHeadID(node), Digest: n.getHeadID(node) + node.digestSuffix,
 			StartedAtUnixMs: node.startedAtUnixMs, FirstServedAtUnixMs: node.firstServedAtUnixMs, Voting: node.isVoting, RosterSize: len(n.nodes) + n.laterMemberCount,

@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"voting for a block that the node lacks", "protocol/consensus/log.go",
-		"c.logBlock(node)\n\tc.appendRecord(chain.Record{Kind: recordKind", "c.appendRecord(chain.Record{Kind: recordKind",
+		"c.logBlock(node)\n\tc.logCheck(node, chain.BackingRecord)", "",
 		"verify/sim", "TestChaosWithFixedRoster", "which is not on its disk",
 	},
 	{
@@ -108,7 +108,7 @@ var plantedBugs = []plantedBug{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, ownedBallotBugs, evidenceBugs, formatBugs, commandBugs) {
+	for _, bug := range slices.Concat(plantedBugs, ownedBallotBugs, evidenceBugs, formatBugs, verdictBugs, commandBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug), "-run", bug.testPattern, "../../"+bug.testPackage)

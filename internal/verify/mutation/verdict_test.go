@@ -1,0 +1,77 @@
+//go:build mutation
+
+package mutation
+
+// verdictBugs each break one rule of docs/verification.md.
+var verdictBugs = []plantedBug{
+	{
+		"counting one machine's verdict twice", "payments/verdict/authority.go",
+		"!slices.Contains(machines, verdict.Machine)", "!slices.Contains(machines, 0)",
+		"payments/verdict", "TestPartNeedsVerdicts", "Should be false",
+	},
+	{
+		"leaving the machine out of a verdict's tag", "payments/verdict/authority.go",
+		"digest[:]...), machine))", "digest[:]...), 0))",
+		"payments/verdict", "TestPartNeedsVerdicts", "Should be false",
+	},
+	{
+		"leaving the public key out of a verdict", "payments/verdict/authority.go",
+		"a.PublicKeys.GetPublicKey(sender)", "a.PublicKeys.GetPublicKey(sender * 0)",
+		"payments/verdict", "TestVerdictCoversEveryInput", "changed: key",
+	},
+	{
+		"leaving the signature out of a verdict", "payments/verdict/authority.go",
+		"*(*[64]byte)(entry[32:]) = transfer.Signature", "",
+		"payments/verdict", "TestVerdictCoversEveryInput", "changed: signature",
+	},
+	{
+		"relying on verdicts within the budget", "protocol/verification/verifier.go",
+		"if !v.blockRate.isOver {", "if false {",
+		"protocol/verification", "TestNothingChangesWithinTheBudget", "expected: 520",
+	},
+	{
+		"a sample that is not random", "protocol/verification/verifier.go",
+		"int(v.step.Random.Int32())", "0",
+		"protocol/verification", "TestAboveTheBudget", "too few indexes",
+	},
+	{
+		"ignoring --verify all", "protocol/verification/verifier.go",
+		" && context.Parameters.Verify == chain.VerifyBudgeted", "",
+		"protocol/verification", "TestVerifyAllUsesNoVerdicts", "FAIL",
+	},
+	{
+		"taking a verdict from another validator than its author", "protocol/verification/gather.go",
+		"sent == nil || sent.id != from", "sent == nil",
+		"protocol/verification", "TestVerdictCountsOnly", "restated",
+	},
+	{
+		"believing a claimed forgery unchecked", "protocol/verification/forgery.go",
+		"if !log.job.IsValid {", "if true {",
+		"protocol/verification", "TestLateForgery", "believed",
+	},
+	{
+		"rejecting a backed block over a late forgery", "protocol/consensus/blocks.go",
+		"case node == nil || node.status != verifying:", "case node == nil:",
+		"protocol/verification", "TestLateForgery", "that it has backed",
+	},
+	{
+		"reporting an invalid signature before its sync", "protocol/consensus/rejection.go",
+		"return node.rejectionBatch <= c.log.batchCount-uint64(len(c.log.unsynced))", "return true",
+		"protocol/consensus", "TestInvalidSignatureIsReportedOnly", "before the sync",
+	},
+	{
+		"forgetting on a restart that the build has backed a block", "protocol/consensus/log.go",
+		"c.logCheck(node, chain.BackingRecord)", "",
+		"protocol/consensus", "TestBuildThatBacked", "backed and reported",
+	},
+	{
+		"forgetting on a restart that the build has reported a block", "protocol/consensus/chain.go",
+		"case chain.RejectionRecord:", "case chain.AcceptRecord:",
+		"protocol/consensus", "TestBuildThatReported", "reported and backed",
+	},
+	{
+		"keeping another build's check after a rollback", "protocol/consensus/log.go",
+		"if record.Ballot == c.buildTag {", "if true {",
+		"protocol/consensus", "TestBuildThatBacked", "bound by another build",
+	},
+}
