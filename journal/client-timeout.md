@@ -113,3 +113,9 @@ packets in a large network. Fewer nodes then wait for each block, too. The price
 With 6 nodes nothing changed beyond the noise. There a transfer costs the API about 15 µs by the profile, 5 of them for its signature,
 which is about 1% of a core at 833/s. `encoding/json` takes 6 µs for each answer in the client. We left both alone. The benchmark's blocks are
 500 ms apart, so its slowest transfers are at twice the median, and the new Pool resent 0.05 to 0.7% of them where release 1 resent none.
+
+## Unconfirmed answers after a heal
+
+Once answers stated whether they were confirmed, a stall's backlog took 1,312, 1,281 and 1,344 ms after the heal, where it had taken 612, 657 and 489 ms
+(12 validators, 500 transfers/s, three sides for 7 s). The blocks that end a stall came up to 100 ms before the node's next health verdict, so their answers were unconfirmed, and the
+Pool resent them a second later. A shorter delay in the Pool would have kept the resends. The node now renews its verdict before it publishes such answers: 598, 511 and 574 ms.

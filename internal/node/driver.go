@@ -124,6 +124,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		rules:   &ruleSupervisor{self: s.self, runner: runner, control: &n.control, health: n.health},
 		control: &n.control, handOver: s.handOver, stopRequested: n.stopRequested, logger: n.logger,
 	}
+	d.publisher.refreshHealth = supervisor.refreshHealth
 	backfill := &backfillWorker{
 		backfiller: s.backfiller, states: s.loader.states, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
 		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,

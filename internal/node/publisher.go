@@ -42,6 +42,8 @@ type publisher struct {
 	server           *api.Server
 	metrics          *metricSet
 	noteEvictions    func([]chain.RosterChange)
+	// refreshHealth replaces the health verdict at once.
+	refreshHealth func()
 }
 
 // run appends executed blocks to the history, and only then tells clients of them. So
@@ -70,6 +72,10 @@ func (p *publisher) run(ctx context.Context) error {
 			p.publishChainView(next.view)
 			p.health.reportHead(next.head)
 			p.published.advance(next.head)
+			// The blocks that end a stall precede the next periodic verdict. Clients would resend their unconfirmed answers.
+			if report := p.health.getReport(); len(next.decided) > 0 && report.servesReads && !report.isConfirmed() {
+				p.refreshHealth()
+			}
 			decisions := make([]api.Decision, len(next.decided))
 			for i, decision := range next.decided {
 				decisions[i] = api.Decision{Payment: decision.Payment, Use: decision.Use}

@@ -122,6 +122,12 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 }
 
+// refreshHealth is safe to call from any goroutine.
+func (s *supervisor) refreshHealth() {
+	checkedAt := s.health.bootClock.Read()
+	s.health.reportEngineStatus(s.runner.getStatus(), s.catchUp.syncer.GetProgress(), checkedAt)
+}
+
 // checkErrorBound keeps a node from joining a roster that has outgrown the genesis parameters. The
 // launcher makes the same check, but does not know of nodes that were started by hand.
 func (s *supervisor) checkErrorBound(status engine.Status) error {
