@@ -35,6 +35,7 @@ The exit status is 1 if a transfer stays pending, an answer is wrong or --max-p9
 	flags.TextVar(&options.Schedule, "schedule", options.Schedule, "steps and ramps of the rate, as `RATE:DURATION` and FIRST-LAST:DURATION with commas")
 	addSendersFlag(command, &options.Senders)
 	flags.Float64Var(&options.DoubleSpend, "double-spend", replay.DefaultDoubleSpend, "conflict groups per transfer; a trace gets none unless this is given")
+	flags.Float64Var(&options.Recheck, "recheck", 0, "share of the answered transfers to look up and send again; a different answer fails the run")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the generated load (default: a new one)")
 	flags.StringVar(&options.ResultsPath, "results", "", "write every transfer's answer to this CSV `file`")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", replay.DefaultDrainTimeout, "how long to wait for answers after the last send")

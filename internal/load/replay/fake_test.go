@@ -64,6 +64,8 @@ type fakeNetwork struct {
 	format                   chain.FormatVersion
 	// prunedHeight is the greatest height whose nonce uses are pruned.
 	prunedHeight uint64
+	// lookupHeightError plants a bug: it is added to the height of each look-up.
+	lookupHeightError uint64
 }
 
 type fakeNode struct {
@@ -247,6 +249,7 @@ func (n *fakeNode) FindNonceUse(_ context.Context, key chain.NonceKey) (chain.No
 	if use, exists := n.uses[key]; exists && use.Height <= n.prunedHeight {
 		return chain.NonceUse{}, api.ErrPruned
 	} else if exists {
+		use.Height += n.lookupHeightError
 		return use, nil
 	}
 	return chain.NonceUse{}, api.ErrNonceUnused

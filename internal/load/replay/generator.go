@@ -60,6 +60,8 @@ type exchangeRequest struct {
 	Sequence uint64 `json:"sequence"`
 	// Endpoints, unless empty, replaces the nodes.
 	Endpoints []client.Endpoint `json:"endpoints,omitempty"`
+	// Recheck accompanies Endpoints.
+	Recheck float64 `json:"recheck,omitempty"`
 	// Elapsed is the caller's time since time zero. It is absent from call 0, which connects.
 	Elapsed *time.Duration `json:"elapsed,omitempty"`
 	Jobs    jobList        `json:"jobs,omitempty"`
@@ -72,6 +74,8 @@ type exchangeResponse struct {
 	// HasBacklog is set if further outcomes wait for the next call.
 	HasBacklog bool             `json:"has_backlog,omitempty"`
 	Stats      client.PoolStats `json:"stats"`
+	// Rechecks covers the time since the last call.
+	Rechecks RecheckCounts `json:"rechecks,omitzero"`
 	// Position covers every outcome so far. IsChainReplaced says that a job has got client.ErrChainReplaced.
 	Position        client.Position `json:"position,omitzero"`
 	IsChainReplaced bool            `json:"is_chain_replaced,omitempty"`
@@ -85,6 +89,7 @@ type generator struct {
 	stopSchedule context.CancelFunc
 	scheduler    sync.WaitGroup
 	jobsAdded    chan struct{}
+	rechecker    *rechecker
 	// previous belongs to the scheduler.
 	previous submittedJob
 
@@ -123,7 +128,7 @@ func newGenerator(site, genesisHash string, position client.Position) (*generato
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	g := &generator{pool: pool, stopSchedule: cancel, jobsAdded: make(chan struct{}, 1)}
+	g := &generator{pool: pool, stopSchedule: cancel, jobsAdded: make(chan struct{}, 1), rechecker: &rechecker{pool: pool, ctx: ctx}}
 	g.scheduler.Go(func() { g.runSchedule(ctx) })
 	return g, nil
 }
@@ -132,6 +137,7 @@ func (g *generator) close() {
 	g.stopSchedule()
 	g.scheduler.Wait()
 	g.pool.Close()
+	g.rechecker.workers.Wait()
 }
 
 // exchange takes new jobs and returns the oldest outcomes that no earlier call has returned.
@@ -147,6 +153,7 @@ func (g *generator) exchange(ctx context.Context, request exchangeRequest) (exch
 		if err := g.pool.SetEndpoints(request.Endpoints); err != nil {
 			return exchangeResponse{}, err
 		}
+		g.rechecker.configure(request.Recheck, request.Endpoints)
 	}
 	if request.Elapsed == nil {
 		connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -164,6 +171,7 @@ func (g *generator) exchange(ctx context.Context, request exchangeRequest) (exch
 	outcomes := takeBatch(&g.outcomes, len(g.lastResponse.Outcomes))
 	g.lastResponse = exchangeResponse{Outcomes: outcomes, HasBacklog: len(g.outcomes) > 0, Stats: stats, Elapsed: time.Since(g.timeZero)}
 	g.lastResponse.Position, g.lastResponse.IsChainReplaced = g.pool.GetTracker().GetPosition(), g.isChainReplaced
+	g.lastResponse.Rechecks = g.rechecker.takeCounts()
 	g.nextSequence++
 	return g.lastResponse, nil
 }
@@ -223,8 +231,12 @@ func (g *generator) submitNextJob() (wait time.Duration) {
 
 	// The pool sends consecutive transfers, such as the two sides of a double-spend, to different nodes.
 	jobID := next.ID
-	recordAnswer := func(answer client.Answer) { g.recordOutcome(jobID, now, answer) }
-	transfer := client.Transfer{Payment: client.Payment(next.Transfer.Payment), Signature: next.Transfer.Signature}
+	signed := client.Transfer{Payment: client.Payment(next.Transfer.Payment), Signature: next.Transfer.Signature}
+	recordAnswer := func(answer client.Answer) {
+		g.recordOutcome(jobID, now, answer)
+		g.rechecker.observeAnswer(signed, answer)
+	}
+	transfer := signed
 	age := g.previous.computeNextAge(next.DueAt, now)
 	transfer.AgeMs = uint64(age.Milliseconds())
 	if err := g.pool.Submit(transfer, "", recordAnswer); err != nil {

@@ -36,6 +36,7 @@ type link struct {
 	// host is an agent's address or inventory.LocalHost. site is empty if no nodes are preferred.
 	host, site string
 	interval   time.Duration
+	recheck    float64
 	exchange   func(context.Context, exchangeRequest) (exchangeResponse, error)
 	sequence   uint64
 	// hasAssignedRows belongs to the run's goroutine. It is cleared when the rows are reassigned.
@@ -50,6 +51,7 @@ type link struct {
 	// stats are the current generator's counters, and lostStats the sums of the lostCount earlier ones.
 	stats, lostStats client.PoolStats
 	lostCount        int
+	rechecks         RecheckCounts
 	// err is the error of the last call, or nil if it succeeded.
 	err error
 	// callStart is zero between calls.
@@ -91,7 +93,7 @@ func (l *link) reconnect(ctx context.Context) bool {
 func (l *link) callGenerator(ctx context.Context, request exchangeRequest) (exchangeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	request.Sequence = l.sequence
+	request.Sequence, request.Recheck = l.sequence, l.recheck
 	l.mutex.Lock()
 	l.callStart = time.Now()
 	l.mutex.Unlock()
@@ -105,6 +107,7 @@ func (l *link) callGenerator(ctx context.Context, request exchangeRequest) (exch
 	}
 	l.sequence++
 	l.stats, l.err = response.Stats, nil
+	l.rechecks.add(response.Rechecks)
 	return response, nil
 }
 

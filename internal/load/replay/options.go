@@ -62,6 +62,8 @@ type Options struct {
 	Senders  Senders
 	// DoubleSpend is the number of conflict groups per transfer: at most 0.5.
 	DoubleSpend float64
+	// Recheck is the share of the answered transfers that are looked up and sent again.
+	Recheck float64
 	// Seed selects the generated load. 0 draws a new seed.
 	Seed uint64
 	// KeepNonces sends a trace's nonces as they are.
@@ -104,6 +106,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--duration %s must be above 0 and at most %s", o.Duration, MaxDuration)
 	case math.IsNaN(o.DoubleSpend) || o.DoubleSpend < 0 || o.DoubleSpend > 0.5:
 		return fmt.Errorf("--double-spend %g must be 0 to 0.5; 3%% is 0.03", o.DoubleSpend)
+	case !(o.Recheck >= 0 && o.Recheck <= 1):
+		return fmt.Errorf("--recheck %g must be 0 to 1; a fifth is 0.2", o.Recheck)
 	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
 		return fmt.Errorf("--drain-timeout %s must be above 0 and at most %s", o.DrainTimeout, MaxDuration)
 	case o.MaxUnanswered < 0 || o.MaxUnanswered > unansweredLimit:

@@ -272,6 +272,7 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		summary.Throttled += stats.Throttled
 		summary.Failovers += stats.Failovers
 		summary.Resent += stats.Resent
+		summary.Rechecks.add(active.rechecks)
 		if active.site != "" {
 			summary.Generators = append(summary.Generators, active.site+"/"+active.host)
 		}
@@ -280,6 +281,9 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		} else if active.lostCount > 0 {
 			r.addWarning("load generator on %s: %v; new sessions opened: %d", active.host, errGeneratorLost, active.lostCount)
 		}
+	}
+	if summary.Rechecks.Different > 0 {
+		summary.ViolationCount, summary.Violations = summary.ViolationCount+summary.Rechecks.Different, append(summary.Violations, summary.Rechecks.FirstDifference)
 	}
 	if summary.Bottleneck, summary.OverloadedSeconds = r.overload.summarize(); summary.Bottleneck != "" {
 		r.addWarning("the network was overloaded for about %d s; the bottleneck was %s", summary.OverloadedSeconds, summary.Bottleneck)

@@ -189,7 +189,7 @@ func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord)
 		if err != nil {
 			return nil, err
 		}
-		connected := &link{host: record.Address, site: record.Site, interval: localExchangeInterval, exchange: r.trackPositions(local.exchange)}
+		connected := &link{host: record.Address, site: record.Site, interval: localExchangeInterval, recheck: r.options.Recheck, exchange: r.trackPositions(local.exchange)}
 		if err = connected.connect(ctx, r.endpoints); err != nil {
 			local.close()
 		}
@@ -200,7 +200,7 @@ func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord)
 		return nil, err
 	}
 	connected := newRemoteLink(target, record, r.ledger)
-	connected.exchange = r.trackPositions(connected.exchange)
+	connected.exchange, connected.recheck = r.trackPositions(connected.exchange), r.options.Recheck
 	return connected, connected.connect(ctx, r.endpoints)
 }
 

@@ -103,6 +103,8 @@ type Summary struct {
 	Failovers uint64 `json:"failovers"`
 	Resent    uint64 `json:"resent"`
 
+	Rechecks RecheckCounts `json:"rechecks,omitzero"`
+
 	// Interfered counts the answers that differ from a generated load's plan because of another client.
 	Interfered uint64 `json:"interfered,omitempty"`
 	// Violations describes the first few of ViolationCount wrong answers.
@@ -177,6 +179,9 @@ func (s *Summary) Format() string {
 	}
 	appendLine("client", "%d failovers, %d resent, %d throttled (429), send lag p99 %s, seed %d",
 		s.Failovers, s.Resent, s.Throttled, formatPercentile(s.SendLagMs.P99), s.Seed)
+	if counts := s.Rechecks; counts != (RecheckCounts{}) {
+		appendLine("second answers", "%d equal, %d different, %d missing", counts.Equal, counts.Different, counts.Unanswered)
+	}
 	if s.ManifestPath != "" {
 		appendLine("manifest", "%s", s.ManifestPath)
 	}
