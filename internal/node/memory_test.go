@@ -16,14 +16,14 @@ func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
 	}
 	t.Setenv("GOMEMLIMIT", "")
 	limitMemory(1_000_000)
-	waitForLimit(func(limitMiB int64) bool { return limitMiB == 125 })
+	waitForLimit(func(limitMiB int64) bool { return limitMiB == 175 })
 
-	live := make([]byte, 200<<20)
+	live := make([]byte, 220<<20)
 	waitForLimit(func(limitMiB int64) bool { return limitMiB > 300 })
 	runtime.KeepAlive(live)
-	waitForLimit(func(limitMiB int64) bool { return limitMiB == 125 })
+	waitForLimit(func(limitMiB int64) bool { return limitMiB == 175 })
 
 	t.Setenv("GOMEMLIMIT", "off")
 	limitMemory(10_000_000)
-	require.EqualValues(t, 125, memoryTargetBytes.Load()>>20, "GOMEMLIMIT takes precedence")
+	require.EqualValues(t, 15, ledgerBytes.Load()>>20, "GOMEMLIMIT takes precedence")
 }

@@ -3,20 +3,29 @@ package node
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
-	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 )
 
-// checkpointInterval is the pause between checks of the log's length.
-const checkpointInterval = time.Second
+const (
+	// checkpointInterval is the pause between checks of the log's length.
+	checkpointInterval = time.Second
+	// snapshotBytesPerSecond paces the encoding and the write of a snapshot, which then take about a tenth of a core.
+	snapshotBytesPerSecond = 24 << 20
+	snapshotBurstBytes     = 256 << 10
+)
 
 // snapshotter stores the scheduled snapshots, and checkpoints between them.
 type snapshotter struct {
@@ -38,18 +47,24 @@ func (s *snapshotter) runSnapshots(ctx context.Context) error {
 		if states == nil {
 			return nil
 		}
-		state := states[len(states)-1]
-		// Every validator reaches a snapshot height at the same moment, and many share a machine. The
-		// random delay spreads their work. It ends before the first height, Depth later, from which the
-		// block that carries the hash can be proposed, and after the history has the snapshot's block.
-		delayBlocks := rand.Uint64N(s.parameters.Depth)
-		if err := s.published.waitForHeight(ctx, state.Height+delayBlocks); err != nil {
-			return err
-		}
-		if err := s.saveSnapshot(state); err != nil {
+		if err := s.saveSnapshot(ctx, states[len(states)-1]); err != nil {
 			return err
 		}
 	}
+}
+
+// hashLedger hashes the changed pages, an equal share after each block. It ends before the first height from which the block that
+// carries the hash can be proposed. Every validator of a machine has the same snapshot, so each begins at a random offset.
+func (s *snapshotter) hashLedger(ctx context.Context, state *execution.State) error {
+	segmentCount, blockCount := uint64(state.Frozen.GetSegmentCount()), s.parameters.SnapshotDelay()-s.parameters.Depth
+	offset := rand.Uint64N(blockCount)
+	for index := range segmentCount {
+		if err := s.published.waitForHeight(ctx, state.Height+(index*blockCount+offset)/segmentCount); err != nil {
+			return err
+		}
+		state.Frozen.HashSegment(int(index))
+	}
+	return nil
 }
 
 // runCheckpoints bounds the log in bytes. While it is too long, as with full or rival blocks, the
@@ -64,17 +79,14 @@ func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 		var state *execution.State
 		s.runner.inspect(func(e *engine.Engine, _ time.Duration) {
 			if current := e.GetState(); current.Height > checkpointHeight && allowsCheckpoint(s.parameters, current.Height) {
-				state = current.Clone()
+				state = current.Freeze()
 			}
 		})
 		if state == nil {
 			continue
 		}
 		checkpointHeight = state.Height
-		if err := s.published.waitForHeight(ctx, state.Height); err != nil {
-			return err
-		}
-		if err := s.saveSnapshot(state); err != nil {
+		if err := s.saveSnapshot(ctx, state); err != nil {
 			return err
 		}
 	}
@@ -98,29 +110,54 @@ func (h *healthMonitor) reportSnapshot(state *execution.State, commitments execu
 	h.newestSnapshot.Store(&snapshotHash{state.Height, commitments.Get(state.Schedule.InForce)})
 }
 
-func (s *snapshotter) saveSnapshot(state *execution.State) error {
-	startedAt := time.Now()
+// saveSnapshot releases state, which is frozen.
+func (s *snapshotter) saveSnapshot(ctx context.Context, state *execution.State) error {
+	defer state.Frozen.Release()
 	var commitments execution.Commitments
 	isScheduled := s.parameters.IsSnapshotHeight(state.Height)
 	if isScheduled {
+		if err := s.hashLedger(ctx, state); err != nil {
+			return err
+		}
 		commitments = state.ComputeCommitments()
 		s.runner.step(func(e *engine.Engine, _ time.Duration) { e.ConfirmSnapshot(state.Height, commitments) })
+	} else if err := s.published.waitForHeight(ctx, state.Height); err != nil { // The history must have the snapshot's block.
+		return err
 	}
-	data := state.Encode()
-	manifest := snapshot.NewManifest(state.Height, state.BlockID, data)
 
-	switch err := s.storage.SaveSnapshot(manifest, data); {
+	startedAt := time.Now()
+	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer) io.Writer { return s.newPacedWriter(ctx, output, state.Height) })
+	switch {
 	case storage.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
-		s.logger.Warn("snapshot not stored, the disk is full", "height", manifest.Height, "error", err)
+		s.logger.Warn("snapshot not stored, the disk is full", "height", state.Height, "error", err)
 	case err != nil:
-		return fmt.Errorf("store the snapshot at height %d: %w", manifest.Height, err)
+		return fmt.Errorf("store the snapshot at height %d: %w", state.Height, err)
 	default:
 		if isScheduled {
 			s.health.reportSnapshot(state, commitments)
 		}
 		s.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
-		s.logger.Info("stored snapshot", "height", manifest.Height, "bytes", len(data), "duration_ms", time.Since(startedAt).Milliseconds())
+		s.logger.Info("stored snapshot", "height", state.Height, "bytes", size, "duration_ms", time.Since(startedAt).Milliseconds())
 	}
 	return nil
+}
+
+type pacedWriter func(data []byte) (int, error)
+
+func (w pacedWriter) Write(data []byte) (int, error) { return w(data) }
+
+// newPacedWriter limits the snapshot at height to snapshotBytesPerSecond, until the next scheduled one may wait behind it.
+func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer, height uint64) pacedWriter {
+	limiter := rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)
+	return func(data []byte) (int, error) {
+		for part := range slices.Chunk(data, snapshotBurstBytes) {
+			if s.published.getHead().Height/s.parameters.SnapshotInterval > height/s.parameters.SnapshotInterval {
+				break
+			} else if err := limiter.WaitN(ctx, len(part)); err != nil {
+				return 0, err
+			}
+		}
+		return output.Write(data)
+	}
 }

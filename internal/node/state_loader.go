@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -39,9 +41,12 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 			return l.states.NewGenesisState(), nil
 		}
 		state, err := l.states.DecodeSnapshot(manifests[0].Height)
-		if err == nil && !l.states.IsProven(state) {
-			return l.recomputeState(ctx, state)
-		} else if !errors.Is(err, storedstate.ErrForeign) {
+		if err == nil {
+			if summary := state.Summarize(); !l.states.IsProven(summary) {
+				return l.recomputeState(ctx, state.Height, summary.Commitments)
+			}
+		}
+		if !errors.Is(err, storedstate.ErrForeign) {
 			return state, err
 		}
 		l.health.reportStarting(phaseRestore, fmt.Sprintf("replacing a snapshot: %v", err))
@@ -59,18 +64,18 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 	}
 }
 
-// recomputeState returns the right state in place of stored, the unproven state of the newest snapshot, and
-// replaces that snapshot if it is wrong. One that was downloaded has been checked already. The node waits
-// for peers to supply the blocks or the snapshot: without a limit if a faulty release may have written stored.
-// If none helps, it returns stored, and the node serves no reads until a block has proven it.
-func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.State) (*execution.State, error) {
+// recomputeState returns the right state at height, that of the newest snapshot, whose hashes stored are unproven. It
+// replaces that snapshot if it is wrong, and holds one ledger at a time. One that was downloaded has been checked already. The node waits
+// for peers to supply the blocks or the snapshot: without a limit if a faulty release may have written it.
+// If none helps, it returns the stored state, and the node serves no reads until a block has proven it.
+func (l *stateLoader) recomputeState(ctx context.Context, height uint64, stored execution.Commitments) (*execution.State, error) {
 	state, err := l.states.ComputeNewest(ctx, nil)
-	isSuspect := err != nil && l.states.IsSuspect(stored)
-	isComputedLocally := l.storage.History.HoldsHeight(stored.Height)
+	isSuspect := err != nil && l.states.IsSuspect(height)
+	isComputedLocally := l.storage.History.HoldsHeight(height)
 	needsPeers := isSuspect || isComputedLocally
 	for startedAt := time.Now(); err != nil && needsPeers; {
-		l.health.reportStarting(phaseRestore, fmt.Sprintf("the snapshot at height %d may be wrong, so the node waits for a peer's snapshot or an archive node's blocks: %v", stored.Height, err))
-		if err := l.downloadSnapshot(ctx, stored.Height); err == nil {
+		l.health.reportStarting(phaseRestore, fmt.Sprintf("the snapshot at height %d may be wrong, so the node waits for a peer's snapshot or an archive node's blocks: %v", height, err))
+		if err := l.downloadSnapshot(ctx, height); err == nil {
 			return l.states.DecodeSnapshot(l.storage.Snapshots.List()[0].Height)
 		} else if isDivergence(err) {
 			return nil, err
@@ -84,11 +89,14 @@ func (l *stateLoader) recomputeState(ctx context.Context, stored *execution.Stat
 	switch {
 	case err != nil:
 		if isComputedLocally {
-			l.health.snapshotProofHeight.Store(stored.Height + l.states.Genesis.Parameters.SnapshotDelay())
+			l.health.snapshotProofHeight.Store(height + l.states.Genesis.Parameters.SnapshotDelay())
 		}
-		return stored, ctx.Err()
-	case state.ComputeCommitments() == stored.ComputeCommitments():
-		return stored, nil
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return l.states.DecodeSnapshot(height)
+	case state.ComputeCommitments() == stored:
+		return state, nil
 	}
 	l.logger.Warn("a faulty release stored a wrong snapshot, which is now corrected", "height", state.Height)
 	return state, l.health.logWrite.run(ctx, func() error { return l.saveSnapshot(state) })
@@ -108,17 +116,19 @@ func (l *stateLoader) computeWithPeers(ctx context.Context) (*execution.State, e
 }
 
 func (l *stateLoader) saveSnapshot(state *execution.State) error {
-	data := state.Encode()
-	return l.storage.SaveSnapshot(snapshot.NewManifest(state.Height, state.BlockID, data), data)
+	_, err := storedstate.WriteSnapshot(l.storage, state, nil)
+	return err
 }
 
 // checkSnapshot is the node's statesync.SnapshotCheck.
-func (l *stateLoader) checkSnapshot(manifest snapshot.Manifest, data []byte, carrier *chain.Header) error {
-	state, err := execution.DecodeCommittedState(l.states.Genesis, data, carrier)
-	if err == nil && (state.Height != manifest.Height || state.BlockID != manifest.BlockID) {
-		return fmt.Errorf("the manifest names block %d (%s), but the state is that of block %d (%s)", manifest.Height, manifest.BlockID, state.Height, state.BlockID)
+func (l *stateLoader) checkSnapshot(manifest snapshot.Manifest, input io.Reader, carrier *chain.Header) error {
+	summary, err := execution.ReadSummary(l.states.Genesis, input)
+	if err != nil {
+		return err
+	} else if head := summary.Ancestry.GetHead(); head.Height != manifest.Height || head.BlockID != manifest.BlockID {
+		return fmt.Errorf("the manifest names block %d (%s), but the state is that of block %d (%s)", manifest.Height, manifest.BlockID, head.Height, head.BlockID)
 	}
-	return err
+	return summary.CheckCarrier(carrier)
 }
 
 // importSnapshotFile stores the snapshot at path, unless path is empty, if the node has no chain data yet.
@@ -127,15 +137,19 @@ func (l *stateLoader) importSnapshotFile(ctx context.Context, path string) error
 		return nil
 	}
 	l.health.reportStarting(statesync.PhaseSnapshot, "checking the snapshot file against the chain")
-	manifest, data, err := snapshot.ReadFile(path)
+	manifest, err := snapshot.ReadFileManifest(vfs.OS{}, path)
+	source := snapshot.NewFileSource(vfs.OS{}, path, manifest)
 	if err == nil {
-		_, err = execution.DecodeState(l.states.Genesis, data)
+		err = source(func(input io.Reader) error {
+			_, err := execution.ReadSummary(l.states.Genesis, input)
+			return err
+		})
 	}
 	if err == nil && manifest.Height == 0 {
 		return nil // A network without a committed snapshot saves its genesis state.
 	}
 	for err == nil {
-		switch attemptErr := l.syncer.StoreLocalSnapshot(ctx, manifest, data); {
+		switch attemptErr := l.syncer.StoreLocalSnapshot(ctx, manifest, source); {
 		case attemptErr == nil:
 			l.logger.Info("stored the snapshot file", "path", path, "height", manifest.Height)
 			return nil

@@ -20,8 +20,8 @@ func (l *stateLoader) readStoredHead() (statesync.Head, error) {
 		return nil
 	})
 	if height, id := l.storage.Snapshots.GetNewestBlock(); height > 0 && height >= head.Height && id != head.BlockID {
-		if state, err := l.states.DecodeSnapshot(height); err == nil {
-			head = newChainHead(state).Head
+		if summary, err := l.states.SummarizeSnapshot(height); err == nil {
+			head = summary.Ancestry.GetHead()
 		}
 	}
 	return head, err

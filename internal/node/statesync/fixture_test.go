@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -65,8 +66,11 @@ func (c *testChain) buildAccumulator(height uint64) *ancestry.Accumulator {
 }
 
 // checkTestSnapshot takes the first byte for the format, of which it knows 0 and 1, and the rest for the state.
-func checkTestSnapshot(_ snapshot.Manifest, data []byte, carrier *chain.Header) error {
-	if data[0] > 1 || chain.ComputeHash(data[1:]) != carrier.SnapshotHash {
+func checkTestSnapshot(_ snapshot.Manifest, input io.Reader, carrier *chain.Header) error {
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return fmt.Errorf("read the state: %w", err)
+	} else if data[0] > 1 || chain.ComputeHash(data[1:]) != carrier.SnapshotHash {
 		return errors.New("unknown format or wrong state")
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -33,9 +34,9 @@ var (
 	ErrSnapshotAhead = errors.New("the snapshot is above the head of the chain")
 )
 
-// SnapshotCheck returns an error unless data decodes to the state that manifest names, and that
+// SnapshotCheck returns an error unless input decodes to the state that manifest names, and that
 // carrier commits to.
-type SnapshotCheck func(manifest snapshot.Manifest, data []byte, carrier *chain.Header) error
+type SnapshotCheck func(manifest snapshot.Manifest, input io.Reader, carrier *chain.Header) error
 
 // snapshotOffer is one encoding of a snapshot, with the peers that store exactly those bytes.
 type snapshotOffer struct {
@@ -180,24 +181,31 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	data, err := download.ReadState()
-	if err != nil {
+	if isMismatch, err := s.checkSource(manifest, download.Stream, carrier); err != nil && !isMismatch {
 		return err
-	}
-	if err := s.checkSnapshot(manifest, data, carrier); err != nil {
+	} else if isMismatch {
 		if len(s.refusedSnapshots) >= maxRefusedSnapshots {
 			clear(s.refusedSnapshots)
 		}
 		s.refusedSnapshots[hashManifest(manifest)] = err
 		return errors.Join(err, download.Discard())
 	}
-	_, err = download.Install()
-	return err
+	return download.Install()
+}
+
+// checkSource applies the SnapshotCheck. isMismatch is false for an error of the file's reads.
+func (s *Syncer) checkSource(manifest snapshot.Manifest, source snapshot.Source, carrier *chain.Header) (isMismatch bool, err error) {
+	var checkErr error
+	err = source(func(input io.Reader) error {
+		checkErr = s.checkSnapshot(manifest, input, carrier)
+		return checkErr
+	})
+	return checkErr != nil && errors.Is(err, checkErr), err
 }
 
 // StoreLocalSnapshot stores a snapshot that did not come from peers, if an accepted block carries
 // its hash. Only ErrSnapshotMismatch, ErrSnapshotPruned and ErrSnapshotAhead are final errors.
-func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manifest, data []byte) error {
+func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manifest, source snapshot.Source) error {
 	if !s.parameters.IsSnapshotHeight(manifest.Height) {
 		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.SnapshotInterval)
 	}
@@ -220,8 +228,13 @@ func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manif
 	if err != nil {
 		return err
 	}
-	if err := s.checkSnapshot(manifest, data, &commitment.Header); err != nil {
+	if _, err := s.checkSource(manifest, source, &commitment.Header); err != nil {
 		return fmt.Errorf("%w: %w", ErrSnapshotMismatch, err)
 	}
-	return s.storage.SaveSnapshot(manifest, data)
+	return s.storage.WriteSnapshot(snapshot.Encoder{Height: manifest.Height, BlockID: manifest.BlockID, Size: manifest.Size, Write: func(output io.Writer) error {
+		return source(func(input io.Reader) error {
+			_, err := io.Copy(output, input)
+			return err
+		})
+	}})
 }

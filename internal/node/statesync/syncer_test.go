@@ -1,7 +1,9 @@
 package statesync
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -98,7 +100,8 @@ func TestSnapshotThatChainDoesNotCarryIsRefused(t *testing.T) {
 	c.snapshots[20][1]++
 	network.addPeer(c, 1, 30, 20)
 	fresh := network.addPeer(c, 1, 0)
-	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), snapshot.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), c.snapshots[20]); !errors.Is(err, ErrSnapshotMismatch) {
+	source := func(read func(io.Reader) error) error { return read(bytes.NewReader(c.snapshots[20])) }
+	if err := fresh.syncer.StoreLocalSnapshot(t.Context(), snapshot.NewManifest(20, c.blocks[20].ID, c.snapshots[20]), source); !errors.Is(err, ErrSnapshotMismatch) {
 		t.Errorf("StoreLocalSnapshot returned %v, expected %v", err, ErrSnapshotMismatch)
 	}
 	fresh.expectStep(c, ImportedBlocks, 20)

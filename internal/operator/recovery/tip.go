@@ -106,7 +106,7 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 func (d *Disk) loadBase(accounts chain.Accounts) (_ *execution.State, isChecked bool, err error) {
 	states := storedstate.Reader{Genesis: d.genesis, Accounts: accounts, Store: d.store}
 	stored, err := states.DecodeSnapshot(d.base.Height)
-	if err == nil && states.IsProven(stored) {
+	if err == nil && states.IsProven(stored.Summarize()) {
 		return stored, true, nil
 	}
 	if computed, computeErr := states.ComputeNewest(context.Background(), nil); computeErr == nil {
@@ -120,7 +120,7 @@ func (d *Disk) loadBase(accounts chain.Accounts) (_ *execution.State, isChecked 
 	if hasCarrier && carrier.SnapshotHash == stored.ComputeCommitment(carrier.Rules) {
 		return stored, true, nil
 	}
-	if hasCarrier || states.IsSuspect(stored) {
+	if hasCarrier || states.IsSuspect(stored.Height) {
 		return nil, false, fmt.Errorf("a faulty release wrote the snapshots up to height %d, and the history lacks the blocks to compute them again: bring back a node with a correct snapshot", stored.Height)
 	}
 	return stored, false, err

@@ -1,22 +1,17 @@
 package execution
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"io"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/activation"
-	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/chain/archiveset"
-	"rowena.example/snownet/internal/chain/roster"
-	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
 // The first byte of a snapshot names its encoding.
 const (
-	// rules1Encoding is frozen, because version-1 blocks commit to its bytes. No block commits to the others.
+	// rules1Encoding is frozen, because version-1 blocks commit to its bytes. No block commits to the bytes of the others.
 	rules1Encoding  = 1
 	format0Encoding = 2
 	format1Encoding = 3
@@ -24,21 +19,64 @@ const (
 
 const commitmentTag = "snownet state"
 
-// ErrOtherNetwork is the cause of the error for a snapshot with another genesis.
-var ErrOtherNetwork = errors.New("it belongs to another network")
+// hasPages reports whether the ledger is hashed and encoded in pages.
+func (s *State) hasPages() bool { return s.Format >= chain.Format1 && s.Rules != chain.Rules1 }
 
-// Encode returns the contents of a snapshot. A state under chain.Format0 lacks the archives and the
-// ancestry, and one under chain.Rules1 also the rules and the schedule.
-//
-//	encoding(1) rules(1) genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry ledger
-func (s *State) Encode() []byte {
-	prefix := []byte{format1Encoding, byte(s.Rules)}
-	if s.Rules == chain.Rules1 {
-		prefix = []byte{rules1Encoding}
-	} else if s.Format == chain.Format0 {
-		prefix[0] = format0Encoding
+// getLedgerSnapshot returns the ledger's contents, and a function that ends their use.
+func (s *State) getLedgerSnapshot() (snapshot *ledger.Snapshot, release func()) {
+	if s.Frozen != nil {
+		return s.Frozen, func() {}
 	}
-	return s.Ledger.AppendEncoded(s.appendChainFields(prefix))
+	snapshot = s.Ledger.TakeSnapshot()
+	return snapshot, snapshot.Release
+}
+
+// getWholeLedger copies a frozen ledger. Only a state without pages needs that.
+func (s *State) getWholeLedger() *ledger.Ledger {
+	if s.Frozen != nil {
+		return s.Frozen.Restore()
+	}
+	return s.Ledger
+}
+
+// Encode returns what NewEncoder writes.
+func (s *State) Encode() []byte {
+	size, write := s.NewEncoder()
+	encoded := bytes.NewBuffer(make([]byte, 0, size))
+	_ = write(encoded) // A bytes.Buffer never fails.
+	return encoded.Bytes()
+}
+
+// NewEncoder returns the size of a snapshot's contents, and a function that writes them. s must not change in between.
+//
+//	encoding(1) length(4) rules(1) fields pages   from chain.Format1 on; length covers the rules and the fields
+//	encoding(1) rules(1) fields ledger            under chain.Format0, without the archives and the ancestry
+//	encoding(1) fields ledger                     under chain.Rules1, also without the schedule
+//	fields: genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry
+func (s *State) NewEncoder() (size int64, write func(io.Writer) error) {
+	if !s.hasPages() {
+		prefix := []byte{format0Encoding, byte(s.Rules)}
+		if s.Rules == chain.Rules1 {
+			prefix = []byte{rules1Encoding}
+		}
+		encoded := s.getWholeLedger().AppendEncoded(s.appendChainFields(prefix))
+		return int64(len(encoded)), func(output io.Writer) error {
+			_, err := output.Write(encoded)
+			return err
+		}
+	}
+	fields := s.appendChainFields([]byte{byte(s.Rules)})
+	prefix := append(binary.BigEndian.AppendUint32([]byte{format1Encoding}, uint32(len(fields))), fields...)
+	snapshot, release := s.getLedgerSnapshot()
+	defer release()
+	return int64(len(prefix)) + snapshot.GetEncodedSize(), func(output io.Writer) error {
+		if _, err := output.Write(prefix); err != nil {
+			return err
+		}
+		snapshot, release := s.getLedgerSnapshot()
+		defer release()
+		return snapshot.WritePages(output)
+	}
 }
 
 // appendChainFields appends the fields from genesisHash to ancestry. Commitments depend on these
@@ -59,13 +97,21 @@ func (s *State) appendChainFields(buffer []byte) []byte {
 }
 
 // ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.
-// It is the same for every carrier from chain.Rules2 on. It reads the whole ledger.
+// It is the same for every carrier from chain.Rules2 on. From chain.Format1 on, it hashes only the changed pages.
 func (s *State) ComputeCommitment(carrier chain.RuleVersion) chain.Hash {
-	if carrier < chain.Rules2 {
-		root, _ := chain.HashSnapshot(s.Ledger.AppendEncoded(s.appendChainFields([]byte{rules1Encoding})))
+	switch {
+	case carrier < chain.Rules2:
+		root, _ := chain.HashSnapshot(s.getWholeLedger().AppendEncoded(s.appendChainFields([]byte{rules1Encoding})))
 		return root
+	case !s.hasPages():
+		return s.combineCommitment(s.getWholeLedger().ComputeFormat0Commitment())
 	}
-	ledgerHash := s.Ledger.ComputeCommitment()
+	snapshot, release := s.getLedgerSnapshot()
+	defer release()
+	return s.combineCommitment(snapshot.ComputeCommitment())
+}
+
+func (s *State) combineCommitment(ledgerHash chain.Hash) chain.Hash {
 	return chain.ComputeHash(append(s.appendChainFields(append([]byte(commitmentTag), byte(s.Rules))), ledgerHash[:]...))
 }
 
@@ -87,63 +133,4 @@ func (c Commitments) Get(carrier chain.RuleVersion) chain.Hash {
 		return c.rules1
 	}
 	return c.logical
-}
-
-// DecodeCommittedState is DecodeState for a snapshot that must match the SnapshotHash of carrier.
-func DecodeCommittedState(genesis *chain.Genesis, data []byte, carrier *chain.Header) (*State, error) {
-	state, err := DecodeState(genesis, data)
-	if err != nil {
-		return nil, err
-	}
-	if hash := state.ComputeCommitment(carrier.Rules); hash != carrier.SnapshotHash {
-		return nil, fmt.Errorf("the snapshot's state has hash %s, but block %d carries %s", hash, carrier.Height, carrier.SnapshotHash)
-	}
-	return state, nil
-}
-
-// DecodeState reverses Encode.
-func DecodeState(genesis *chain.Genesis, data []byte) (*State, error) {
-	reader := wire.NewReader(data)
-	state := newEmptyState(genesis)
-	switch encoding := reader.ReadUint8(); encoding {
-	case rules1Encoding:
-	case format0Encoding:
-		state.Rules = readRuleVersion(&reader)
-	case format1Encoding:
-		state.Format, state.Rules = chain.Format1, readRuleVersion(&reader)
-	default:
-		reader.Fail("format version %d is not supported, expected %d to %d", encoding, rules1Encoding, format1Encoding)
-	}
-	if genesisHash := chain.Hash(reader.ReadHash()); genesisHash != genesis.Hash {
-		reader.Fail("%w: genesis %s, expected %s", ErrOtherNetwork, genesisHash, genesis.Hash)
-	}
-	state.Height, state.BlockID, state.Epoch = reader.ReadUint64(), reader.ReadHash(), reader.ReadUint32()
-	for range genesis.Parameters.Depth {
-		state.digests = append(state.digests, reader.ReadHash())
-	}
-	state.Roster = roster.Read(&reader, genesis.Parameters.Depth)
-	if state.Rules != chain.Rules1 {
-		state.Schedule = activation.Read(&reader)
-	}
-	if state.Format >= chain.Format1 {
-		state.Archives, state.Ancestry = archiveset.Read(&reader), ancestry.Read(&reader)
-	}
-	state.Ledger = ledger.Read(&reader, genesis.AccountCount)
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode snapshot: %w", err)
-	}
-	if state.Format == chain.Format0 {
-		state.Ancestry = state.newAccumulator(state.Height, state.BlockID, state.Epoch)
-	} else if head := state.Ancestry.GetHead(); head != (ancestry.Head{Height: state.Height, BlockID: state.BlockID, Epoch: state.Epoch}) {
-		return nil, fmt.Errorf("decode snapshot: its ancestry ends at block %d (%s), expected block %d (%s)", head.Height, head.BlockID, state.Height, state.BlockID)
-	}
-	return state, nil
-}
-
-func readRuleVersion(reader *wire.Reader) chain.RuleVersion {
-	version := chain.RuleVersion(reader.ReadUint8())
-	if version < chain.Rules2 {
-		reader.Fail("its format cannot hold rule version %d", version)
-	}
-	return version
 }

@@ -4,8 +4,8 @@
 // Execute and Build compute the Result of a block on top of uncommitted ancestors, and Commit
 // advances the State. Executing the same blocks always gives the same digests and commitments.
 //
-// A State and its Results are not safe for concurrent use; Clone gives a copy of the committed
-// state that another goroutine may own.
+// A State and its Results are not safe for concurrent use; Freeze and Clone give a copy of the
+// committed state that another goroutine may own.
 package execution
 
 import (
@@ -28,7 +28,9 @@ type State struct {
 	// Format and Rules are the versions of the block at Height.
 	Format chain.FormatVersion
 	Rules  chain.RuleVersion
+	// Ledger is nil in the result of Freeze, which has Frozen instead.
 	Ledger *ledger.Ledger
+	Frozen *ledger.Snapshot
 	Roster *roster.Roster
 	// Schedule says which version the next block has.
 	Schedule *activation.Schedule
@@ -112,9 +114,20 @@ func (s *State) Commit(result *Result) {
 	result.overlay, result.link.parent = nil, nil
 }
 
-// Clone returns a copy that shares nothing mutable with s.
+// Clone returns a copy that shares nothing mutable with s, and is not frozen. It copies every account.
 func (s *State) Clone() *State {
 	clone := *s
-	clone.Ledger, clone.digests = s.Ledger.Clone(), slices.Clone(s.digests)
+	if clone.digests = slices.Clone(s.digests); s.Frozen != nil {
+		clone.Ledger, clone.Frozen = s.Frozen.Restore(), nil
+	} else {
+		clone.Ledger = s.Ledger.Clone()
+	}
 	return &clone
+}
+
+// Freeze returns a copy that can only be hashed, encoded and cloned. It copies no account.
+func (s *State) Freeze() *State {
+	frozen := *s
+	frozen.Ledger, frozen.Frozen, frozen.digests = nil, s.Ledger.TakeSnapshot(), slices.Clone(s.digests)
+	return &frozen
 }

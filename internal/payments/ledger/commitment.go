@@ -8,12 +8,12 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// ComputeCommitment returns a hash of the ledger's logical contents. Its input is a consensus rule,
-// and shares no code with the file encoding, which a release may change. Every field has 8 bytes:
+// ComputeFormat0Commitment returns the hash of the whole ledger that a state under chain.Format0 has. Its input is a
+// consensus rule. Every field has 8 bytes:
 //
 //	balance nextNonce          for each account, in index order
 //	account state first last   for each nonce range, sorted by account, then by nonce
-func (l *Ledger) ComputeCommitment() chain.Hash {
+func (l *Ledger) ComputeFormat0Commitment() chain.Hash {
 	hasher := sha256.New()
 	writer := bufio.NewWriter(hasher)
 	var record []byte
@@ -24,8 +24,7 @@ func (l *Ledger) ComputeCommitment() chain.Hash {
 		}
 		_, _ = writer.Write(record) // A hash never fails.
 	}
-	for index := range l.accounts.length {
-		account := l.accounts.getValue(index)
+	for _, account := range l.accounts {
 		writeRecord(account.balance, account.nextNonce)
 	}
 	for current := range l.ranges.ranges.iterateFrom(nonceRange{}) {

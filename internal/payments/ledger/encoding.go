@@ -16,17 +16,26 @@ const (
 	typicalAccountSize = 8 // only sizes the output buffer
 )
 
-// AppendEncoded appends the ledger's canonical encoding.
+// AppendEncoded appends the encoding that the ledger has under chain.Format0.
 func (l *Ledger) AppendEncoded(buffer []byte) []byte {
-	buffer = append(slices.Grow(buffer, l.accounts.length*typicalAccountSize), encodingVersion, 0, 0, 0, 0)
+	buffer = append(buffer, encodingVersion, 0, 0, 0, 0)
 	bodyOffset := len(buffer)
-	for index := range l.accounts.length {
-		account := l.accounts.getValue(index)
+	buffer = appendAccounts(buffer, l.accounts, 0, l.ranges.ranges)
+	binary.BigEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
+	return buffer
+}
+
+// appendAccounts appends a page of accounts, of which the first has firstIndex.
+func appendAccounts(buffer []byte, accounts []account, firstIndex uint32, ranges rangeSet) []byte {
+	buffer = slices.Grow(buffer, len(accounts)*typicalAccountSize)
+	for _, account := range accounts {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, account.balance), account.nextNonce)
 	}
-	var previous nonceRange
-	for current := range l.ranges.ranges.iterateFrom(nonceRange{}) {
-		if current.account != previous.account {
+	previous := nonceRange{account: firstIndex}
+	for current := range ranges.iterateFrom(previous) {
+		if int(current.account-firstIndex) >= len(accounts) {
+			break
+		} else if current.account != previous.account {
 			previous.last = 0
 		}
 		buffer = binary.AppendUvarint(buffer, uint64(current.account-previous.account))
@@ -35,7 +44,6 @@ func (l *Ledger) AppendEncoded(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, current.last-current.first)
 		previous = current
 	}
-	binary.BigEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
 	return buffer
 }
 
@@ -57,27 +65,33 @@ func decodeBody(body []byte, accountCount int) (*Ledger, error) {
 	if accountCount > len(body)/minAccountSize {
 		return nil, fmt.Errorf("%d bytes are too few for %d accounts", len(body), accountCount)
 	}
-	ledger, varints := newEmptyLedger(accountCount), varintReader{data: body}
-	for index := range accountCount {
-		ledger.setBalance(index, varints.readVarint())
-		if ledger.accounts.getWritable(index).nextNonce = varints.readVarint(); ledger.supplyHigh != 0 {
-			return nil, fmt.Errorf("the balances of accounts 0 to %d add up to more than 2^64-1", index)
-		}
-	}
-	if err := ledger.readRanges(&varints); varints.err == nil && err != nil {
-		return nil, err
-	}
-	return ledger, varints.err
+	ledger := newEmptyLedger(accountCount)
+	return ledger, ledger.decodeAccounts(body, 0, accountCount)
 }
 
-// readRanges fills l.ranges from the rest of varints.
-func (l *Ledger) readRanges(varints *varintReader) error {
-	table := &l.ranges
-	var previous nonceRange
+// decodeAccounts fills the accounts from firstIndex up to endIndex, and their ranges, from a page. Pages must come in order.
+func (l *Ledger) decodeAccounts(page []byte, firstIndex, endIndex int) error {
+	varints := varintReader{data: page}
+	for index := firstIndex; index < endIndex; index++ {
+		balance := varints.readVarint()
+		l.accounts[index] = account{balance, varints.readVarint()}
+		if l.addToSupply(0, balance); l.supplyHigh != 0 {
+			return fmt.Errorf("the balances of accounts 0 to %d add up to more than 2^64-1", index)
+		}
+	}
+	if err := l.readRanges(&varints, firstIndex, endIndex); varints.err == nil {
+		return err
+	}
+	return varints.err
+}
+
+// readRanges adds the rest of varints to l.ranges.
+func (l *Ledger) readRanges(varints *varintReader, firstIndex, endIndex int) error {
+	table, previous := &l.ranges, nonceRange{account: uint32(firstIndex)}
 	chunk := make([]nonceRange, 0, maxChunkLength)
 	for index := 0; len(varints.data) > 0; index++ {
 		accountDelta, state := varints.readVarint(), varints.readVarint()
-		if accountDelta >= uint64(l.accounts.length)-uint64(previous.account) || state > uint64(NonceExpired) {
+		if accountDelta >= uint64(endIndex)-uint64(previous.account) || state > uint64(NonceExpired) {
 			return fmt.Errorf("nonce range %d has an invalid account delta %d or state %d", index, accountDelta, state)
 		}
 		isLowest := accountDelta > 0 || index == 0
@@ -96,9 +110,7 @@ func (l *Ledger) readRanges(varints *varintReader) error {
 			table.ranges.appendChunk(chunk)
 			chunk = chunk[:0]
 		}
-		if current.state == NonceUnused {
-			table.addToGapCount(current.account, 1)
-		}
+		table.countRange(current)
 		// No version allows more gaps than version 1 could leave behind, plus the guaranteed ones.
 		if table.gapCounts.getCount(current.account) > rules1AccountGaps || table.totals.borrowed > rules1TotalGaps {
 			return fmt.Errorf("account %d exceeds the cap of %d gaps, or of %d borrowed by all accounts", current.account, rules1AccountGaps, rules1TotalGaps)

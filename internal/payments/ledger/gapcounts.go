@@ -1,36 +1,48 @@
 package ledger
 
-import "math/bits"
+import (
+	"maps"
 
-// gapCounts holds each account's number of gaps as the leaves of a complete binary tree. Node i has
-// the children 2i and 2i+1 and holds their maximum, so the root, node 1, is the largest count.
-type gapCounts struct{ nodes pagedArray[uint32] }
+	"github.com/tidwall/btree"
+)
 
-func newGapCounts(accountCount int) gapCounts {
-	return gapCounts{newPagedArray[uint32](2 << bits.Len(uint(accountCount)))}
+// gapCounts holds the number of gaps of each account that has any.
+type gapCounts struct {
+	counts map[uint32]uint32
+	// ranked holds count<<32 | account for each of counts. It is nil until version 1 expires a gap at its total cap.
+	ranked *btree.Set[uint64]
 }
 
-func (c *gapCounts) getFirstLeaf() int { return c.nodes.length / 2 }
-
-func (c *gapCounts) getCount(account uint32) int {
-	return int(c.nodes.getValue(c.getFirstLeaf() + int(account)))
+func (c *gapCounts) clone() gapCounts {
+	clone := gapCounts{counts: maps.Clone(c.counts)}
+	if c.ranked != nil {
+		clone.ranked = c.ranked.Copy()
+	}
+	return clone
 }
+
+func (c *gapCounts) getCount(account uint32) int { return int(c.counts[account]) }
 
 func (c *gapCounts) setCount(account uint32, count int) {
-	maximum := uint32(count)
-	for node := c.getFirstLeaf() + int(account); node > 0 && c.nodes.getValue(node) != maximum; node /= 2 {
-		*c.nodes.getWritable(node) = maximum
-		maximum = max(maximum, c.nodes.getValue(node^1))
+	if c.ranked != nil {
+		c.ranked.Delete(uint64(c.counts[account])<<32 | uint64(account))
+		c.ranked.Insert(uint64(count)<<32 | uint64(account))
+	}
+	if count == 0 {
+		delete(c.counts, account)
+	} else {
+		c.counts[account] = uint32(count)
 	}
 }
 
-// findLargestAccount returns the account with the most gaps; among equals, the highest index.
+// findLargestAccount returns the account with the most gaps; among equals, the highest index. Some account must have a gap.
 func (c *gapCounts) findLargestAccount() uint32 {
-	node := 1
-	for node < c.getFirstLeaf() {
-		if node = 2*node + 1; c.nodes.getValue(node) != c.nodes.getValue(1) {
-			node--
+	if c.ranked == nil {
+		c.ranked = new(btree.Set[uint64])
+		for account, count := range c.counts {
+			c.ranked.Insert(uint64(count)<<32 | uint64(account))
 		}
 	}
-	return uint32(node - c.getFirstLeaf())
+	largest, _ := c.ranked.Max()
+	return uint32(largest)
 }

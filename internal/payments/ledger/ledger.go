@@ -5,21 +5,24 @@
 // Callers check signatures and that account indexes are in range.
 //
 // Transfers execute on an Overlay, under the Rules of one version, and Commit writes the overlay
-// to the Ledger. Commit and Apply need exclusive access. A Ledger's getters may run concurrently
-// with everything else.
+// to the Ledger. Commit and Apply need exclusive access, but a Snapshot may be read meanwhile.
 //
 // The encoding is canonical. Fields marked (v) are unsigned varints of minimal length:
 //
-//	ledger  version(1) bodyLength(4) account... range...    the ranges fill the rest of the body
+//	stream  (length(4) page)...                             a page for every 256 accounts
+//	page    account... range...                             the ranges fill the rest of the page
 //	account balance(v) nextNonce(v)                         one for each account, in index order
 //	range   accountDelta(v) state(v) offset(v) length-1(v)  sorted by account, then by nonce
 //
-// A range's offset is its first nonce minus the last nonce of the account's previous range, if any.
+// A range's offset is its first nonce minus the last nonce of the account's previous range, if any. The first
+// accountDelta counts from the page's first account. The state's commitment hashes each page, so its encoding is a
+// consensus rule. A state under chain.Format0 has version(1) length(4) and one page with all accounts instead.
 package ledger
 
 import (
 	"math/big"
 	"math/bits"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -31,10 +34,17 @@ type account struct {
 	nextNonce uint64
 }
 
+// initialVersion is the version of the pages that no Commit has changed.
+const initialVersion = 1
+
 // Ledger is the state of all accounts.
 type Ledger struct {
-	accounts pagedArray[account]
+	accounts []account
 	ranges   rangeTable
+	// pageVersions holds the value that version had when each page last changed. Each Snapshot raises version.
+	pageVersions []uint32
+	version      uint32
+	registry     *snapshotRegistry
 	// supplyHigh and supplyLow are the 128-bit sum of the balances, which setBalance keeps. A faulty
 	// rule that mints money or wraps a balance below zero changes it.
 	supplyHigh, supplyLow uint64
@@ -43,29 +53,42 @@ type Ledger struct {
 // New returns the ledger at genesis. The opening balances must add up to at most 2^64-1.
 func New(accounts chain.Accounts) *Ledger {
 	ledger := newEmptyLedger(accounts.Count())
-	for index := range ledger.accounts.length {
+	for index := range ledger.accounts {
 		ledger.setBalance(index, accounts.GetOpeningBalance(uint32(index)))
 	}
 	return ledger
 }
 
 func newEmptyLedger(accountCount int) *Ledger {
-	return &Ledger{accounts: newPagedArray[account](accountCount), ranges: newRangeTable(accountCount)}
+	pageCount := countPages(accountCount)
+	return &Ledger{
+		accounts: allocateAccounts(accountCount), ranges: newRangeTable(),
+		pageVersions: slices.Repeat([]uint32{initialVersion}, pageCount), version: initialVersion + 1,
+		registry: &snapshotRegistry{digests: make([]pageDigest, pageCount)},
+	}
 }
 
-// Clone returns an independent copy. Accounts and nonce ranges are shared until either ledger changes them.
+// Clone returns an independent copy, at the cost of copying every account.
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{accounts: l.accounts.clone(), ranges: l.ranges.clone(), supplyHigh: l.supplyHigh, supplyLow: l.supplyLow}
+	clone := newEmptyLedger(len(l.accounts))
+	copy(clone.accounts, l.accounts)
+	clone.ranges, clone.supplyHigh, clone.supplyLow = l.ranges.clone(), l.supplyHigh, l.supplyLow
+	return clone
 }
 
 // GetBalance returns the balance of the account at index.
-func (l *Ledger) GetBalance(index uint32) uint64 { return l.accounts.getValue(int(index)).balance }
+func (l *Ledger) GetBalance(index uint32) uint64 { return l.accounts[index].balance }
 
 func (l *Ledger) setBalance(index int, balance uint64) {
-	target := l.accounts.getWritable(index)
-	low, borrow := bits.Sub64(l.supplyLow, target.balance, 0)
-	low, carry := bits.Add64(low, balance, 0)
-	target.balance, l.supplyHigh, l.supplyLow = balance, l.supplyHigh-borrow+carry, low
+	l.addToSupply(l.accounts[index].balance, balance)
+	l.accounts[index].balance = balance
+}
+
+// addToSupply records that a balance has changed from previous to current.
+func (l *Ledger) addToSupply(previous, current uint64) {
+	low, borrow := bits.Sub64(l.supplyLow, previous, 0)
+	low, carry := bits.Add64(low, current, 0)
+	l.supplyHigh, l.supplyLow = l.supplyHigh-borrow+carry, low
 }
 
 // GetSupply returns the sum of all balances, in constant time.

@@ -113,7 +113,7 @@ func (m *model) checkLedger(t *rapid.T, ledger *Ledger) {
 	for index, expected := range m.accounts {
 		account := uint32(index)
 		if ledger.GetBalance(account) != expected.balance || ledger.GetNextNonce(account) != expected.getNextNonce() {
-			t.Fatalf("account %d is %+v, expected %+v", account, ledger.accounts.getValue(index), expected)
+			t.Fatalf("account %d is %+v, expected %+v", account, ledger.accounts[index], expected)
 		}
 		for offset := range uint64(2 * modelNonceSpan) {
 			key := chain.NonceKey{Account: account, Nonce: offset - modelNonceSpan}
@@ -198,8 +198,8 @@ func TestOutcomes(t *testing.T) {
 			t.Errorf("%s: the outcome is %d, expected %d", step.name, outcomes[0], step.expected)
 		}
 	}
-	if expected := []account{{0, maxNonce}, {10, 0}}; !slices.Equal(ledger.accounts.pages[0][:2], expected) {
-		t.Errorf("the accounts are %v, expected %v", ledger.accounts.pages[0][:2], expected)
+	if expected := []account{{0, maxNonce}, {10, 0}}; !slices.Equal(ledger.accounts, expected) {
+		t.Errorf("the accounts are %v, expected %v", ledger.accounts, expected)
 	}
 }
 
@@ -232,7 +232,7 @@ func TestOverdrawnLedgerOfVersion1LoadsWholeAndKeepsEveryGuarantee(t *testing.T)
 	}
 	stored.ranges.expireLowestGap(0)
 	ledger, err := decodeLedger(stored.AppendEncoded(nil), 3)
-	if err != nil || ledger.ComputeCommitment() != stored.ComputeCommitment() {
+	if err != nil || ledger.ComputeFormat0Commitment() != stored.ComputeFormat0Commitment() {
 		t.Fatalf("the decoded ledger differs (%v)", err)
 	}
 	transfers := []chain.Transfer{buildTransfer(0, 0, 0, 0), buildTransfer(0, 0, 0, 2), buildTransfer(0, 0, 0, maxNonce)}

@@ -28,7 +28,7 @@ const maxNonce = math.MaxUint64
 
 // GetNextNonce returns the highest nonce that the account at index has used plus one, or 0 if it
 // has used none. The result saturates at 2^64-1, even if that nonce is used.
-func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts.getValue(int(index)).nextNonce }
+func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts[index].nextNonce }
 
 // GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
 func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState { return l.findNonceRange(key).state }
@@ -53,7 +53,7 @@ func (l *Ledger) findNonceRange(key chain.NonceKey) nonceRange {
 func (l *Ledger) useNonces(keys ...chain.NonceKey) {
 	var scattered []nonceRange
 	for _, key := range keys {
-		if nextNonce := &l.accounts.getWritable(int(key.Account)).nextNonce; key.Nonce == *nextNonce && key.Nonce != maxNonce {
+		if nextNonce := &l.accounts[key.Account].nextNonce; key.Nonce == *nextNonce && key.Nonce != maxNonce {
 			*nextNonce++
 		} else {
 			scattered = append(scattered, getSearchKey(key))
@@ -70,7 +70,7 @@ func (l *Ledger) useNonces(keys ...chain.NonceKey) {
 }
 
 func (l *Ledger) useScatteredNonce(draft *chunkDraft, key chain.NonceKey) {
-	nextNonce := &l.accounts.getWritable(int(key.Account)).nextNonce
+	nextNonce := &l.accounts[key.Account].nextNonce
 	if stored, found := draft.findFloor(getSearchKey(key)); found && stored.contains(key) {
 		if stored.state == NonceUnused {
 			l.ranges.splitGap(draft, stored, key.Nonce)

@@ -75,8 +75,12 @@ func (o *Overlay) writeTo(target *Ledger) {
 	if o.flattened != nil && o.flattened != target {
 		*target = *o.flattened.Clone()
 	}
+	target.registry.mutex.Lock()
+	defer target.registry.mutex.Unlock()
+	target.registry.saveAccounts(o.changes)
 	for i := range o.changes {
 		target.setBalance(int(o.changes[i].index), o.changes[i].balance)
+		target.pageVersions[o.changes[i].index/pageLength] = target.version
 	}
 	target.useNonces(o.usedKeys...)
 }
@@ -100,7 +104,7 @@ func (o *Overlay) getAccount(index uint32) (value account) {
 		value = change.account
 		return true
 	}); base != nil {
-		return base.accounts.getValue(int(index))
+		return base.accounts[index]
 	}
 	return value
 }

@@ -52,14 +52,21 @@ type rangeTable struct {
 	totals    gapTotals
 }
 
-func newRangeTable(accountCount int) rangeTable {
-	return rangeTable{ranges: newRangeSet(), gapCounts: newGapCounts(accountCount)}
+func newRangeTable() rangeTable {
+	return rangeTable{ranges: newRangeSet(), gapCounts: gapCounts{counts: map[uint32]uint32{}}}
 }
 
 func (t *rangeTable) clone() rangeTable {
 	clone := *t
-	clone.ranges, clone.gapCounts = t.ranges.clone(), gapCounts{t.gapCounts.nodes.clone()}
+	clone.ranges, clone.gapCounts = t.ranges.clone(), t.gapCounts.clone()
 	return clone
+}
+
+// countRange accounts for a range that was added to t.ranges directly.
+func (t *rangeTable) countRange(added nonceRange) {
+	if added.state == NonceUnused {
+		t.addToGapCount(added.account, 1)
+	}
 }
 
 // splitGap removes nonce from gap, which leaves up to two smaller gaps.

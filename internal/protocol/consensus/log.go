@@ -170,7 +170,7 @@ func (c *Chain) commitBlocks(durableHeight uint64) {
 		c.step.Epoch, c.isDirty = c.state.Epoch, true // The horizon has moved.
 		c.step.Output.Executed = append(c.step.Output.Executed, node.Result.ExecutedBlock)
 		if c.step.Parameters.IsSnapshotHeight(node.Height) {
-			c.step.Output.Snapshots = append(c.step.Output.Snapshots, c.state.Clone())
+			c.step.Output.Snapshots = append(c.step.Output.Snapshots, c.state.Freeze())
 		}
 		c.step.RecordStage(step.StageSync, node.decidedAt)
 		c.changes.Committed = append(c.changes.Committed, node)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -93,8 +94,8 @@ func (s *Directory) checkFile(path string, isNewest bool) (Manifest, error) {
 	if path != s.FormatPath(file.manifest.Height, SnapshotSuffix) {
 		err = &storage.DamageError{Path: path, Offset: 0, Reason: fmt.Sprintf("the file holds height %d", file.manifest.Height)}
 	}
-	for index := 0; err == nil && isNewest && index < len(file.manifest.ChunkHashes); index++ {
-		_, err = file.readChunk(index)
+	if err == nil && isNewest {
+		_, err = io.Copy(io.Discard, &chunkReader{file: file})
 	}
 	return file.manifest, errors.Join(err, file.Close())
 }
@@ -169,7 +170,13 @@ func (s *Directory) Read(height uint64) ([]byte, error) {
 
 // ReadChunk returns one checked chunk of the snapshot at height, or ErrNotStored.
 func (s *Directory) ReadChunk(height uint64, index int) ([]byte, error) {
-	return s.readFile(height, func(file *snapshotFile) ([]byte, error) { return file.readChunk(index) })
+	return s.readFile(height, func(file *snapshotFile) ([]byte, error) { return file.readChunk(nil, index) })
+}
+
+// Stream is the Source of the snapshot at height. It may return ErrNotStored.
+func (s *Directory) Stream(height uint64, read func(io.Reader) error) error {
+	_, err := s.readFile(height, func(file *snapshotFile) ([]byte, error) { return nil, file.streamState(read) })
+	return err
 }
 
 // readFile calls read on the snapshot at height, and quarantines the snapshot if it is damaged.

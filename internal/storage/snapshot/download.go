@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 
 	"rowena.example/snownet/internal/chain"
@@ -37,8 +38,9 @@ func (s *Directory) BeginDownload(manifest Manifest, install Installer) (*Downlo
 	}
 	download := &Download{s.files, install, snapshotFile{file, path, manifest}, make([]atomic.Bool, len(manifest.ChunkHashes))}
 	// The hashes say which chunks survived, so the download needs no progress record and no sync.
+	buffer := make([]byte, min(manifest.Size, chain.SnapshotChunkSize))
 	for index := range download.isStored {
-		_, err := download.file.readChunk(index)
+		_, err := download.file.readChunk(buffer, index)
 		download.isStored[index].Store(err == nil)
 	}
 	return download, nil
@@ -70,25 +72,18 @@ func (d *Download) WriteChunk(index int, chunk []byte) error {
 	return nil
 }
 
-// ReadState returns the encoded state of a complete download.
-func (d *Download) ReadState() ([]byte, error) {
-	if missing := d.ListMissingChunks(); len(missing) > 0 {
-		return nil, fmt.Errorf("snapshot %d lacks %d of its %d chunks", d.file.manifest.Height, len(missing), len(d.isStored))
-	}
-	return d.file.readState()
-}
+// Stream is the Source of a complete download.
+func (d *Download) Stream(read func(io.Reader) error) error { return d.file.streamState(read) }
 
 // Discard deletes the downloaded chunks.
 func (d *Download) Discard() error { return d.files.Remove(d.file.path) }
 
-// Install makes the complete download a stored snapshot, with the effects of SaveSnapshot, and
-// returns the encoded state.
-func (d *Download) Install() ([]byte, error) {
-	data, err := d.ReadState()
-	if err != nil {
-		return nil, err
+// Install makes the complete download a stored snapshot, with the effects of SaveSnapshot.
+func (d *Download) Install() error {
+	if missing := d.ListMissingChunks(); len(missing) > 0 {
+		return fmt.Errorf("snapshot %d lacks %d of its %d chunks", d.file.manifest.Height, len(missing), len(d.isStored))
 	}
-	return data, d.install(d.file.manifest, func(path string) error {
+	return d.install(d.file.manifest, func(path string) error {
 		if err := d.file.Sync(); err != nil {
 			// A resumed download would read chunks from the page cache that the disk lacks.
 			return errors.Join(err, d.files.Remove(d.file.path))

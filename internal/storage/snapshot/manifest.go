@@ -1,11 +1,13 @@
 package snapshot
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"path/filepath"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -56,10 +58,14 @@ func ReadManifest(reader *wire.Reader) Manifest {
 	}
 	if manifest.Size < 0 || manifest.Size > MaxBytes {
 		reader.Fail("snapshot size %d must be 0 to %d bytes", manifest.Size, int64(MaxBytes))
-	} else if expected := (manifest.Size + chain.SnapshotChunkSize - 1) / chain.SnapshotChunkSize; int64(len(manifest.ChunkHashes)) != expected {
+	} else if expected := countChunks(manifest.Size); len(manifest.ChunkHashes) != expected {
 		reader.Fail("snapshot of %d bytes has %d chunk hashes, expected %d", manifest.Size, len(manifest.ChunkHashes), expected)
 	}
 	return manifest
+}
+
+func countChunks(size int64) int {
+	return int((size + chain.SnapshotChunkSize - 1) / chain.SnapshotChunkSize)
 }
 
 // EncodeFrame returns the start of a snapshot file.
@@ -100,13 +106,14 @@ func openSnapshotFile(files vfs.FileSystem, path string) (*snapshotFile, error) 
 	return &snapshotFile{file, path, manifest}, nil
 }
 
-func (f *snapshotFile) readChunk(index int) ([]byte, error) {
+// readChunk reuses buffer, which may be nil.
+func (f *snapshotFile) readChunk(buffer []byte, index int) ([]byte, error) {
 	offset, length, err := f.manifest.locateChunk(index)
 	if err != nil {
 		return nil, err
 	}
-	chunk, err := storage.ReadRange(f, f.path, offset, length)
-	if err == nil && chain.ComputeHash(chunk) != f.manifest.ChunkHashes[index] {
+	chunk := slices.Grow(buffer[:0], int(length))[:length]
+	if err = storage.FillFromFile(chunk, f, f.path, offset); err == nil && chain.ComputeHash(chunk) != f.manifest.ChunkHashes[index] {
 		return nil, &storage.DamageError{Path: f.path, Offset: offset, Reason: fmt.Sprintf("chunk %d does not match its hash", index)}
 	}
 	return chunk, err
@@ -117,15 +124,11 @@ func (f *snapshotFile) readState() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, 0, min(f.manifest.Size, fileSize))
-	for index := range f.manifest.ChunkHashes {
-		chunk, err := f.readChunk(index)
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, chunk...)
+	data := bytes.NewBuffer(make([]byte, 0, min(f.manifest.Size, fileSize)+bytes.MinRead))
+	if _, err := data.ReadFrom(&chunkReader{file: f}); err != nil {
+		return nil, err
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 // ReadFile reads a portable snapshot file and checks its chunks against its Manifest. The

@@ -3,12 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/wal"
@@ -53,15 +55,18 @@ func readSnapshotAccumulator(dataDirectory string, genesis *chain.Genesis) (*anc
 	} else if len(paths) == 0 {
 		return ancestry.New(ancestry.GetSpanLength(genesis.Parameters), ancestry.Head{BlockID: genesis.Hash}), nil
 	}
-	_, data, err := snapshot.ReadFile(paths[0])
-	if err != nil {
-		return nil, err
+	var summary execution.Summary
+	manifest, err := snapshot.ReadFileManifest(vfs.OS{}, paths[0])
+	if err == nil {
+		err = snapshot.NewFileSource(vfs.OS{}, paths[0], manifest)(func(input io.Reader) (err error) {
+			summary, err = execution.ReadSummary(genesis, input)
+			return err
+		})
 	}
-	state, err := execution.DecodeState(genesis, data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", paths[0], err)
 	}
-	return state.Ancestry, nil
+	return summary.Ancestry, nil
 }
 
 // FindIDList implements ancestry.Evidence.

@@ -104,7 +104,7 @@ func (w *workload) downloadSnapshot(dataStore *store.Store) error {
 		return err
 	}
 	if err = download.WriteChunk(0, data); err == nil {
-		_, err = download.Install()
+		err = download.Install()
 	}
 	if err == nil {
 		w.snapshotHeight = workloadSyncHeight

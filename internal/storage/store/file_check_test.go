@@ -77,7 +77,7 @@ func TestFailedSyncOfADownloadIsPermanent(t *testing.T) {
 			}
 			return nil
 		})
-		_, err = download.Install()
+		err = download.Install()
 		require.ErrorIs(t, err, storage.ErrSyncFailed)
 		require.ErrorIs(t, dataStore.Log.Commit(storetest.BuildRecords(blocks[1])), storage.ErrSyncFailed)
 		require.ErrorIs(t, dataStore.CheckFiles(), storage.ErrSyncFailed)

@@ -98,7 +98,7 @@ func TestDownloadResumesAndRefusesWrongChunks(t *testing.T) {
 		storetest.RequireErrorIs(t, download.WriteChunk(0, chunks[1]), snapshot.ErrChunkMismatch)
 		require.NoError(t, download.WriteChunk(1, chunks[1]))
 		require.NoError(t, download.WriteChunk(2, chunks[2]))
-		if _, err := download.Install(); err == nil {
+		if err := download.Install(); err == nil {
 			t.Fatal("an incomplete snapshot was installed")
 		}
 	})
@@ -106,11 +106,14 @@ func TestDownloadResumesAndRefusesWrongChunks(t *testing.T) {
 	useDownload(manifest, []int{0, 1}, func(download *snapshot.Download) {
 		require.NoError(t, download.WriteChunk(0, chunks[0]))
 		require.NoError(t, download.WriteChunk(1, chunks[1]))
-		if installed, err := download.Install(); !bytes.Equal(installed, data) {
+		require.NoError(t, download.Install())
+	})
+	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
+		requireSnapshotHeights(t, dataStore, 5)
+		if installed, err := dataStore.Snapshots.Read(5); !bytes.Equal(installed, data) {
 			t.Fatalf("the installed state is wrong: %v", err)
 		}
 	})
-	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) { requireSnapshotHeights(t, dataStore, 5) })
 	if paths := storetest.ListPaths(t, files, storage.SnapshotDirectoryName, ""); len(paths) != 1 {
 		t.Fatalf("snapshot files are %v, expected one", paths)
 	}
@@ -132,7 +135,7 @@ func TestDownloadRestartsAfterAFailedSync(t *testing.T) {
 				}
 				return nil
 			})
-			_, err = download.Install()
+			err = download.Install()
 			storetest.RequireErrorIs(t, err, syncError)
 			require.NoError(t, download.Close())
 		}

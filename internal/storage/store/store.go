@@ -199,6 +199,13 @@ func (s *Store) SaveSnapshot(manifest snapshot.Manifest, data []byte) error {
 	})
 }
 
+// WriteSnapshot is SaveSnapshot for a state that is encoded while it is written.
+func (s *Store) WriteSnapshot(encoder snapshot.Encoder) error {
+	err := s.Snapshots.WriteSnapshot(encoder, s.installSnapshot)
+	s.Log.RecordFailure(err)
+	return err
+}
+
 // installSnapshot passes ErrSyncFailed on to Commit and CheckFiles, so the node stops even if the caller retries.
 func (s *Store) installSnapshot(manifest snapshot.Manifest, createFile func(path string) error) (err error) {
 	defer func() { s.Log.RecordFailure(err) }()

@@ -6,10 +6,12 @@
 package storedstate
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -21,7 +23,7 @@ import (
 // ErrForeign means that a snapshot is intact, but in an encoding that this release cannot read.
 var ErrForeign = errors.New("another release wrote it")
 
-// Reader reads the states of one open Store. It writes nothing.
+// Reader reads the states of one open Store.
 type Reader struct {
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
@@ -33,18 +35,39 @@ func (r Reader) NewGenesisState() *execution.State { return execution.NewState(r
 
 // DecodeSnapshot returns the state that is stored for height, proven or not.
 func (r Reader) DecodeSnapshot(height uint64) (*execution.State, error) {
-	data, err := r.Store.Snapshots.Read(height)
-	if err != nil {
-		return nil, err
-	}
-	state, err := execution.DecodeState(r.Genesis, data)
-	// Another release's encoding may only have moved the genesis hash.
-	if errors.Is(err, execution.ErrOtherNetwork) && !bytes.Contains(data, r.Genesis.Hash[:]) {
-		return nil, fmt.Errorf("read the data directory's snapshot at height %d: %w; move the directory away", height, err)
-	} else if err != nil {
-		return nil, fmt.Errorf("the snapshot at height %d cannot be decoded, so %w: %w", height, ErrForeign, err)
-	}
-	return state, nil
+	return readSnapshot(r, height, execution.ReadState)
+}
+
+// SummarizeSnapshot is DecodeSnapshot without the memory of a ledger.
+func (r Reader) SummarizeSnapshot(height uint64) (execution.Summary, error) {
+	return readSnapshot(r, height, execution.ReadSummary)
+}
+
+func readSnapshot[T any](r Reader, height uint64, decode func(*chain.Genesis, io.Reader) (T, error)) (decoded T, err error) {
+	err = r.Store.Snapshots.Stream(height, func(input io.Reader) (err error) {
+		buffered := bufio.NewReader(input)
+		prefix, _ := buffered.Peek(buffered.Size()) // A snapshot may be shorter.
+		// Another release's encoding may only have moved the genesis hash.
+		hasGenesisHash := bytes.Contains(prefix, r.Genesis.Hash[:])
+		if decoded, err = decode(r.Genesis, buffered); errors.Is(err, execution.ErrOtherNetwork) && !hasGenesisHash {
+			return fmt.Errorf("read the data directory's snapshot at height %d: %w; move the directory away", height, err)
+		} else if err != nil {
+			return fmt.Errorf("the snapshot at height %d cannot be decoded, so %w: %w", height, ErrForeign, err)
+		}
+		return nil
+	})
+	return decoded, err
+}
+
+// WriteSnapshot stores state. wrapOutput, unless it is nil, may pace the writes.
+func WriteSnapshot(target *store.Store, state *execution.State, wrapOutput func(io.Writer) io.Writer) (size int64, err error) {
+	size, write := state.NewEncoder()
+	return size, target.WriteSnapshot(snapshot.Encoder{Height: state.Height, BlockID: state.BlockID, Size: size, Write: func(output io.Writer) error {
+		if wrapOutput != nil {
+			output = wrapOutput(output)
+		}
+		return write(output)
+	}})
 }
 
 // LoadVersion1State returns the state of the oldest snapshot from minHeight on, or nil if that is not under version 1.
@@ -62,26 +85,26 @@ func (r Reader) LoadVersion1State(minHeight uint64) *execution.State {
 	return nil
 }
 
-// IsProven reports whether a block of the history commits to state.
-func (r Reader) IsProven(state *execution.State) bool {
-	hasCarrier, isEqual := r.compareWithCarrier(state)
+// IsProven reports whether a block of the history commits to the state of summary.
+func (r Reader) IsProven(summary execution.Summary) bool {
+	hasCarrier, isEqual := r.compareWithCarrier(summary)
 	return hasCarrier && isEqual
 }
 
-func (r Reader) compareWithCarrier(state *execution.State) (hasCarrier, isEqual bool) {
-	carrier, _, err := r.Store.History.ReadHeader(state.Height + r.Genesis.Parameters.SnapshotDelay())
+func (r Reader) compareWithCarrier(summary execution.Summary) (hasCarrier, isEqual bool) {
+	carrier, _, err := r.Store.History.ReadHeader(summary.Ancestry.GetHead().Height + r.Genesis.Parameters.SnapshotDelay())
 	hasCarrier = err == nil && !carrier.SnapshotHash.IsZero()
-	return hasCarrier, hasCarrier && carrier.SnapshotHash == state.ComputeCommitment(carrier.Rules)
+	return hasCarrier, hasCarrier && summary.CheckCarrier(&carrier) == nil
 }
 
-// IsSuspect reports whether the chain contradicts newest, the state of the newest snapshot, or the
+// IsSuspect reports whether the chain contradicts the newest snapshot, which is at newestHeight, or the
 // last checkable snapshot from which this node computed it.
-func (r Reader) IsSuspect(newest *execution.State) bool {
+func (r Reader) IsSuspect(newestHeight uint64) bool {
 	for _, manifest := range r.Store.Snapshots.List() {
-		if state, err := r.DecodeSnapshot(manifest.Height); err == nil {
-			if hasCarrier, isEqual := r.compareWithCarrier(state); hasCarrier {
+		if summary, err := r.SummarizeSnapshot(manifest.Height); err == nil {
+			if hasCarrier, isEqual := r.compareWithCarrier(summary); hasCarrier {
 				// The history lacks the block of a downloaded snapshot.
-				return !isEqual && (state.Height == newest.Height || r.Store.History.HoldsHeight(newest.Height))
+				return !isEqual && (manifest.Height == newestHeight || r.Store.History.HoldsHeight(newestHeight))
 			}
 		}
 	}
@@ -117,7 +140,7 @@ func (r Reader) ComputeNewest(ctx context.Context, readMissing func(height uint6
 // loadProven returns the first proven state of manifests, or the genesis state.
 func (r Reader) loadProven(manifests []snapshot.Manifest) *execution.State {
 	for _, manifest := range manifests {
-		if state, err := r.DecodeSnapshot(manifest.Height); err == nil && r.IsProven(state) {
+		if state, err := r.DecodeSnapshot(manifest.Height); err == nil && r.IsProven(state.Summarize()) {
 			return state
 		}
 	}

@@ -1,0 +1,2 @@
+// Package memory wraps the system calls for large allocations.
+package memory
