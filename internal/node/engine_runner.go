@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -117,6 +118,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 		box.payloads = append(box.payloads, datagram.Payload...)
 		box.datagrams = append(box.datagrams, p2p.Datagram{Peer: datagram.To, Payload: box.payloads[start:]})
 	}
+	assemblies := slices.Clone(output.Assemblies)
 	r.mutex.Unlock()
 
 	if len(box.datagrams) > 0 {
@@ -124,6 +126,10 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 	}
 	box.datagrams, box.payloads = box.datagrams[:0], box.payloads[:0]
 	outboxPool.Put(box)
+	for _, assembly := range assemblies {
+		block, err := assembly.DecodeBlock()
+		r.step(func(e *engine.Engine, now time.Duration) { e.ConfirmAssembled(now, assembly.BlockID, block, err) })
+	}
 	return true
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 func buildEpochPacket(epoch uint32) []byte {
-	return append(message.AppendHeader(nil, message.KindFetch, epoch), make([]byte, len(chain.Hash{}))...)
+	return message.FetchRequest{}.AppendEncoded(message.AppendHeader(nil, message.KindFetch, epoch), 0)
 }
 
 func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {

@@ -262,7 +262,7 @@ func (s *script) askEngine() message.Answer {
 }
 
 func (s *script) fetchBlock(id chain.Hash) {
-	s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, append(message.AppendHeader(nil, message.KindFetch, 0), id[:]...))
+	s.engine.ReceiveDatagram(s.now, s.peers["p1"].ID, message.FetchRequest{BlockID: id}.AppendEncoded(message.AppendHeader(nil, message.KindFetch, 0), 0))
 	s.printsCopies = true
 	s.step()
 	s.printsCopies = false

@@ -83,8 +83,8 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 			e.receiveAck(from, ack)
 		}
 	case message.KindFetch:
-		if id := reader.ReadHash(); e.admitPacket(from, &reader, epoch) {
-			e.fetcher.ServeFetch(from, id)
+		if request := message.ReadFetchRequest(&reader); e.admitPacket(from, &reader, epoch) {
+			e.fetcher.ServeFetch(from, request)
 		}
 	case message.KindChange:
 		if change := chain.ReadRosterChange(&reader); e.admitPacket(from, &reader, epoch) {
@@ -126,6 +126,11 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 		e.ReceiveDatagram(now, from, payload)
 		return
 	}
+	if message.IsChunk(payload) {
+		prefix, data := message.SplitChunkMessage(payload)
+		e.ReceiveChunk(now, from, prefix, data)
+		return
+	}
 	prefix := payload[:min(len(payload), message.BlockPrefixSize)]
 	if block, err := e.decodeBlock(payload[len(prefix):]); err != nil {
 		e.step.Counters.MalformedPackets++
@@ -138,17 +143,23 @@ func (e *Engine) ReceiveMessage(now time.Duration, from chain.ValidatorID, paylo
 // ReceiveBlock is ReceiveMessage for a driver that already has the Message's two parts.
 func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encodedPrefix []byte, block *chain.Block) {
 	e.setTime(now)
-	reader := wire.NewReader(encodedPrefix)
-	if prefix := message.ReadBlockPrefix(&reader); e.admitPacket(from, &reader, block.Epoch) {
-		if e.gates.AwaitsFreshAnswer() {
-			// The block may have waited out a pause in the socket. Its sender reassigns what is not acknowledged.
-			prefix = message.BlockPrefix{}
-		}
+	if prefix, isAdmitted := e.admitPrefix(from, encodedPrefix, block.Epoch); isAdmitted {
 		e.fetcher.ReceiveBlock(from, prefix, block)
 		if block.Flags.Has(chain.FlagNotice) && e.chain.GetState().CheckAccounts(block.Transfers) == nil && e.forwarder.VerifyNotice(block) {
 			e.proposer.ReceiveNotice(&block.Header)
 		}
 	}
+}
+
+// admitPrefix is admitPacket for a block or a chunk.
+func (e *Engine) admitPrefix(from chain.ValidatorID, encoded []byte, epoch uint32) (prefix message.BlockPrefix, isAdmitted bool) {
+	reader := wire.NewReader(encoded)
+	prefix = message.ReadBlockPrefix(&reader)
+	if isAdmitted = e.admitPacket(from, &reader, epoch); e.gates.AwaitsFreshAnswer() {
+		// The message may have waited out a pause in the socket. Its sender reassigns what is not acknowledged.
+		prefix = message.BlockPrefix{}
+	}
+	return prefix, isAdmitted
 }
 
 // decodeBlock skips the body of a block that the node already holds. It returns nil for a delta whose base

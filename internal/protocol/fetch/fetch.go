@@ -42,7 +42,9 @@ type missingBlock struct {
 	height uint64
 	source chain.ValidatorID
 	// isSourceLocal says that source is in this site and has not been asked yet.
-	isSourceLocal                bool
+	isSourceLocal bool
+	// isRelayed says that the relay should have brought the block.
+	isRelayed                    bool
 	firstNamedAt, namedAt, dueAt time.Duration
 	requestCount                 int
 	// requestedFrom is the peer that got the last request, which times out after timeout.
@@ -58,6 +60,8 @@ type Fetcher struct {
 
 	// missing is ordered by height.
 	missing []*missingBlock
+	// partials is ordered by age.
+	partials []*partialBlock
 	// copies has an entry for each undecided block that the node has relayed or served.
 	copies map[chain.Hash]*blockCopies
 	// unacked holds the delegations whose acknowledgement is due.
@@ -85,25 +89,31 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Fetc
 // HasMissingBlocks reports whether a block is being fetched.
 func (f *Fetcher) HasMissingBlocks() bool { return len(f.missing) > 0 }
 
-// ExpectsBlock reports whether a fetch is likely to bring a block at height soon.
+// ExpectsBlock reports whether a fetch or further chunks are likely to bring a block at height soon.
 func (f *Fetcher) ExpectsBlock(height uint64) bool {
+	minStartedAt := f.step.Now - f.getRelayGrace() - f.peers.GetAnswerTimeout()
 	return slices.ContainsFunc(f.missing, func(missing *missingBlock) bool {
-		return missing.height == height && f.step.Now-missing.firstNamedAt < f.getRelayGrace()+f.peers.GetAnswerTimeout()
-	})
+		return missing.height == height && missing.firstNamedAt > minStartedAt
+	}) ||
+		slices.ContainsFunc(f.partials, func(partial *partialBlock) bool { return partial.height == height && partial.startedAt > minStartedAt })
 }
 
 // getRelayGrace takes the next block to be as large as the tip. A fetch that overtakes a slow relay
-// would double the bytes just when they are scarce.
+// would double the bytes just when they are scarce. A gateway fetches first, for its whole machine.
 func (f *Fetcher) getRelayGrace() time.Duration {
+	grace := minRelayGrace
 	if tip := f.chain.GetTip(); tip.Block != nil {
-		return minRelayGrace + f.estimateTransmissionTime(tip.Block)
+		grace += f.estimateTransmissionTime(len(tip.Block.Bytes()))
 	}
-	return minRelayGrace
+	if !f.peers.GetTopology().IsGateway() {
+		grace += minRelayGrace
+	}
+	return grace
 }
 
-// estimateTransmissionTime returns the time allowed for the bytes of one height, if each proposer's block is as large as block.
-func (f *Fetcher) estimateTransmissionTime(block *chain.Block) time.Duration {
-	return time.Duration(f.step.Parameters.Proposers*len(block.Bytes())) * graceByteTime
+// estimateTransmissionTime returns the time allowed for one height, if each proposer sends byteCount bytes.
+func (f *Fetcher) estimateTransmissionTime(byteCount int) time.Duration {
+	return time.Duration(f.step.Parameters.Proposers*byteCount) * graceByteTime
 }
 
 func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
@@ -146,7 +156,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 	}
 	now, missing := f.step.Now, f.findMissing(id)
 	if missing == nil {
-		if missing = (&missingBlock{id: id, height: height, firstNamedAt: now, dueAt: now}); isRelayed {
+		if missing = (&missingBlock{id: id, height: height, isRelayed: isRelayed, firstNamedAt: now, dueAt: now}); isRelayed {
 			missing.dueAt += f.getRelayGrace()
 		}
 		f.missing = append(f.missing, missing)
@@ -163,6 +173,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 func (f *Fetcher) Step() {
 	f.spreadHandover()
 	f.reassignUnacked()
+	f.expirePartials()
 	now, rootHeight := f.step.Now, f.chain.GetRoot().Height
 	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool {
 		return missing.height <= rootHeight || now-missing.namedAt > missingLifetime
@@ -171,7 +182,7 @@ func (f *Fetcher) Step() {
 		f.catchingUpUntil = now + catchUpMemory
 	}
 	for _, missing := range f.missing {
-		if !f.step.AwaitDeadline(missing.dueAt) {
+		if partial := f.findPartial(missing.id); !f.step.AwaitDeadline(missing.dueAt) || partial != nil && partial.isComplete() {
 			continue
 		}
 		if missing.requestCount == 0 && now < f.pacedUntil && f.isCatchingUp() {
@@ -202,7 +213,11 @@ func (f *Fetcher) requestBlock(missing *missingBlock) {
 	if f.isCatchingUp() {
 		missing.timeout *= handshakeRoundTrips // A second source would double the work.
 	}
-	f.step.SendPacket(missing.requestedFrom, message.KindFetch, func(buffer []byte, _ int) []byte { return append(buffer, missing.id[:]...) })
+	request := message.FetchRequest{BlockID: missing.id}
+	if partial := f.findPartial(missing.id); partial != nil {
+		request.HeldChunks = partial.held
+	}
+	f.step.SendPacket(missing.requestedFrom, message.KindFetch, request.AppendEncoded)
 	missing.dueAt = now + missing.timeout
 	missing.requestCount++
 	f.step.Counters.FetchRequests++
@@ -221,18 +236,30 @@ func (f *Fetcher) noteFetched(source chain.ValidatorID, height uint64) {
 	}
 }
 
-// ServeFetch sends a block, unless that exceeds its rate. The peer then asks another holder.
-func (f *Fetcher) ServeFetch(from chain.ValidatorID, id chain.Hash) {
-	block := f.chain.FindBlock(id)
+// ServeFetch sends what request lacks of a block, unless that exceeds its rate. The peer then asks another holder.
+func (f *Fetcher) ServeFetch(from chain.ValidatorID, request message.FetchRequest) {
+	block := f.chain.FindBlock(request.BlockID)
 	if block == nil {
 		return
 	}
+	copies := &blockCopies{} // A decided block has no limit.
 	if block.Height > f.chain.GetRoot().Height {
-		copies := f.getCopies(block)
-		if f.step.Now < copies.servedUntil {
-			return
-		}
-		copies.servedUntil = max(copies.servedUntil, f.step.Now-serveBurstTime) + time.Duration(len(block.Bytes()))*serveByteTime
+		copies = f.getCopies(newWholePiece(block))
 	}
-	f.step.SendBlock(from, message.BlockPrefix{}, block)
+	if f.step.Now < copies.servedUntil {
+		return
+	}
+	byteCount := 0
+	if request.HeldChunks == 0 {
+		byteCount = len(block.Bytes())
+		f.step.SendBlock(from, message.BlockPrefix{}, block)
+	}
+	for index := range message.CountChunks(len(block.Bytes())) {
+		if request.HeldChunks != 0 && !request.HeldChunks.Contains(index) {
+			chunk := message.NewChunk(block, index)
+			byteCount += len(chunk.Data)
+			f.step.SendChunk(from, message.BlockPrefix{}, block, chunk)
+		}
+	}
+	copies.servedUntil = max(copies.servedUntil, f.step.Now-serveBurstTime) + time.Duration(byteCount)*serveByteTime
 }

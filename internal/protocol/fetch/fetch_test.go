@@ -98,8 +98,7 @@ func TestFenceStopsOnlyWhatComesFromTheProposerItself(t *testing.T) {
 		"handover to this node": {from: fenced, namesSelf: true, expectsHeld: true, expectsSent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := parttest.New(t, 9)
-			require.NotContains(t, []chain.ValidatorID{fenced, other}, v.Self.ID)
+			v := parttest.NewWithID(t, 9, 5)
 			header := chain.Header{Proposer: fenced, Successor: fenced}
 			if test.namesSelf {
 				header.Successor = v.Self.ID
@@ -142,7 +141,7 @@ func TestRivalOfARelayedBlockTravelsAsADelta(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, rival.Bytes(), decoded.Bytes())
 	}
-	fetcher.ServeFetch(messages[0].To, rival.ID)
+	fetcher.ServeFetch(messages[0].To, message.FetchRequest{BlockID: rival.ID})
 	require.Equal(t, rival.Bytes(), v.PopOutput().Messages[0].GetBody(), "a peer that fetches may have lost the base")
 }
 

@@ -21,8 +21,9 @@ const (
 
 // blockCopies is what the node has sent of one block.
 type blockCopies struct {
-	height      uint64
-	assignments []relay.Assignment
+	height uint64
+	// plannedHops keeps a piece that arrives twice, as from both roots, from being passed on twice.
+	plannedHops []plannedHop
 	// wholeReceivers were sent the block's own encoding. delta is its latest other one, from deltaBase.
 	wholeReceivers []chain.ValidatorID
 	deltaBase      chain.Hash
@@ -33,56 +34,71 @@ type blockCopies struct {
 	isAcknowledged bool
 }
 
-// delegation is a block that was sent to a peer on whom others depend.
+type plannedHop struct {
+	pieceIndex int
+	relay.Hop
+}
+
+// delegation is a piece that was sent to a peer on whom others depend.
 type delegation struct {
 	relay.Hop
-	block            *chain.Block
+	piece            piece
 	stamp            uint64
 	sentAt, deadline time.Duration
 	// isDuplicated says that the next validator already has the assignment too.
 	isDuplicated bool
 }
 
-func (f *Fetcher) getCopies(block *chain.Block) *blockCopies {
-	if f.copies[block.ID] == nil {
+func (f *Fetcher) getCopies(p piece) *blockCopies {
+	if f.copies[p.id] == nil {
 		isFull := len(f.copies) == maxTrackedBlocks
 		maps.DeleteFunc(f.copies, func(_ chain.Hash, other *blockCopies) bool {
 			return isFull || other.height+trackedHeights < f.chain.GetRoot().Height
 		})
-		f.copies[block.ID] = &blockCopies{height: block.Height}
+		f.copies[p.id] = &blockCopies{height: p.header.Height}
 	}
-	return f.copies[block.ID]
+	return f.copies[p.id]
 }
 
 // ReceiveBlock acknowledges and relays a peer's block, and adds it to the tree unless it is a notice.
 func (f *Fetcher) ReceiveBlock(from chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block) {
-	missing := f.findMissing(block.ID)
-	if missing != nil && missing.requestedFrom == from {
-		f.noteFetched(from, block.Height)
-	}
-	isFenced := from == block.Proposer && f.peers.IsFenced(from) && !block.Flags.Has(chain.FlagNotice) && missing == nil
-	if from == block.Proposer && block.Successor == f.step.Self.ID && !block.Flags.Has(chain.FlagNotice) {
+	isNotice := block.Flags.Has(chain.FlagNotice)
+	if from == block.Proposer && block.Successor == f.step.Self.ID && !isNotice {
 		f.handover = block
 		f.spreadHandover()
 	}
-	if !isFenced {
-		// Two copies enter each site, so the same assignment can arrive twice.
-		if prefix.Assignment.HasWork() && !slices.Contains(f.getCopies(block).assignments, prefix.Assignment) {
-			f.copies[block.ID].assignments = append(f.copies[block.ID].assignments, prefix.Assignment)
-			f.sendHops(block, f.peers.GetTopology().PlanAssignment(prefix.Assignment))
-		}
-		if !block.Flags.Has(chain.FlagNotice) && f.chain.HoldBlock(block, missing != nil) != nil {
-			f.missing = slices.DeleteFunc(f.missing, func(other *missingBlock) bool { return other == missing })
-			if f.chain.FindNode(block.Parent) == nil {
-				f.noteMissing(block.Parent, block.Height-1, from, true)
-			}
-		}
+	if f.relayPiece(from, prefix, newWholePiece(block)) && !isNotice {
+		f.holdBlock(from, block)
+	}
+}
+
+// relayPiece acknowledges p, and passes it on unless its sender is fenced.
+func (f *Fetcher) relayPiece(from chain.ValidatorID, prefix message.BlockPrefix, p piece) (isTaken bool) {
+	missing, assignment := f.findMissing(p.id), prefix.Assignment
+	if missing != nil && missing.requestedFrom == from {
+		f.noteFetched(from, p.header.Height)
+		// The others on this machine lack it too, and leave the first request to their gateway.
+		assignment.CoversMachine = assignment.CoversMachine || missing.isRelayed && f.step.Now >= f.catchingUpUntil && f.peers.GetTopology().IsGateway()
+	}
+	isFenced := from == p.header.Proposer && f.peers.IsFenced(from) && !p.header.Flags.Has(chain.FlagNotice) && missing == nil
+	if !isFenced && assignment.HasWork() {
+		f.sendHops(p, f.peers.GetTopology().PlanAssignment(f.getRoute(p), assignment))
 	}
 	if ack := (message.Ack{Stamp: prefix.Stamp}); ack.Stamp != 0 {
-		if prefix.Assignment.HasWork() && !f.CanRelay() {
+		if assignment.HasRange() && !f.CanRelay() {
 			ack.Refused = []uint16{0}
 		}
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)
+	}
+	return !isFenced
+}
+
+func (f *Fetcher) holdBlock(from chain.ValidatorID, block *chain.Block) {
+	if missing := f.findMissing(block.ID); f.chain.HoldBlock(block, missing != nil) != nil {
+		f.missing = slices.DeleteFunc(f.missing, func(other *missingBlock) bool { return other == missing })
+		if f.chain.FindNode(block.Parent) == nil {
+			f.noteMissing(block.Parent, block.Height-1, from, true)
+		}
 	}
 }
 
@@ -107,37 +123,54 @@ func (f *Fetcher) CanRelay() bool { return len(f.failedStamps) < maxFailedHops }
 
 // Publish starts the relay of the node's own block.
 func (f *Fetcher) Publish(block *chain.Block) {
-	f.sendHops(block, f.peers.GetTopology().PlanProposal())
-}
-
-func (f *Fetcher) sendHops(block *chain.Block, hops []relay.Hop) {
-	isSiteSmall := len(f.peers.GetTopology().LocalSite) <= 2*relay.Fanout
-	for index, hop := range hops {
-		// In a small site all may be leaves. They take turns to acknowledge, or CanRelay would have no evidence.
-		f.sendHop(block, hop, isSiteSmall && uint64(index) == block.Height%uint64(len(hops)))
+	for _, p := range f.splitBlock(block) {
+		f.sendHops(p, f.peers.GetTopology().PlanProposal(f.getRoute(p)))
 	}
 }
 
-// sendHop gives a delegate that has lately failed only its own copy, and its assignment to the next.
-func (f *Fetcher) sendHop(block *chain.Block, hop relay.Hop, probesLeaf bool) {
-	to := f.peers.GetID(hop.To)
-	if !hop.Assignment.HasWork() && !probesLeaf {
-		f.sendCopy(to, message.BlockPrefix{}, block)
+func (f *Fetcher) sendHops(p piece, hops []relay.Hop) {
+	copies := f.getCopies(p)
+	for index, hop := range hops {
+		if planned := (plannedHop{p.getIndex(), hop}); !slices.Contains(copies.plannedHops, planned) {
+			copies.plannedHops = append(copies.plannedHops, planned)
+			// In a small site all may be leaves. They take turns to acknowledge, or CanRelay would have no evidence.
+			f.sendHop(p, hop, uint64(index) == p.header.Height%uint64(len(hops)) && f.testsOwnStreams(hop))
+		}
+	}
+}
+
+// testsOwnStreams reports whether the failure of hop counts for CanRelay. The leaves of one delegate are
+// consecutive machines, which often fail together.
+func (f *Fetcher) testsOwnStreams(hop relay.Hop) bool {
+	isSibling := f.peers.GetMachine(hop.To) == f.step.Profiles[f.step.Self.ID].Machine
+	return hop.Assignment.HasRange() || !isSibling && f.peers.GetTopology().IsSiteSmall()
+}
+
+// sendHop gives the range of a machine that has lately failed to the next.
+func (f *Fetcher) sendHop(p piece, hop relay.Hop, probesLeaf bool) {
+	to, topology := f.peers.GetID(hop.To), f.peers.GetTopology()
+	if hop.To == topology.Self {
+		f.sendHops(p, topology.PlanAssignment(f.getRoute(p), hop.Assignment))
+		return
+	} else if !hop.Assignment.HasWork() && !probesLeaf {
+		f.sendCopy(to, message.BlockPrefix{}, p)
 		return
 	}
 	stamp := f.step.NewStamp()
-	if !f.peers.IsResponsive(to) {
-		if replacement, found := f.peers.GetTopology().Reassign(hop); found {
-			f.sendHop(block, replacement, false)
-			f.sendCopy(to, message.BlockPrefix{Stamp: stamp}, block)
+	if hop.Assignment.HasRange() && topology.HasMachineFailed(hop.To) {
+		if replacement, found := topology.Reassign(f.getRoute(p), hop); found {
+			// A timely acknowledgement of its own copy ends the penalty. Only a small block is cheap enough for that.
+			if f.sendHop(p, replacement, false); p.chunk == nil {
+				f.sendCopy(to, message.BlockPrefix{Stamp: stamp}, p)
+			}
 			return
 		}
 	}
-	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, block)
-	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + f.estimateTransmissionTime(block)
-	extra, isDuplicated := f.findExtraRoot(block, hop)
-	if f.unacked = append(f.unacked, delegation{hop, block, stamp, f.step.Now, deadline, isDuplicated}); isDuplicated {
-		f.sendHop(block, extra, false)
+	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, p)
+	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + f.estimateTransmissionTime(p.getTreeBytes())
+	extra, isDuplicated := f.findExtraRoot(p, hop)
+	if f.unacked = append(f.unacked, delegation{hop, p, stamp, f.step.Now, deadline, isDuplicated}); isDuplicated {
+		f.sendHop(p, extra, false)
 	}
 }
 
@@ -151,7 +184,7 @@ func (f *Fetcher) NoteAck(ack message.Ack) {
 		return
 	}
 	sent := f.unacked[index]
-	f.getCopies(sent.block).isAcknowledged = true
+	f.getCopies(sent.piece).isAcknowledged = true
 	f.noteRootDelay(sent, false)
 	if f.unacked = slices.Delete(f.unacked, index, index+1); len(ack.Refused) > 0 {
 		f.peers.Avoid(f.peers.GetID(sent.To))
@@ -171,7 +204,7 @@ func (f *Fetcher) reassignUnacked() {
 		}
 		f.unacked = slices.Delete(f.unacked, index, index+1)
 		f.step.Counters.RelayTimeouts++
-		if !f.getCopies(failed.block).isAcknowledged {
+		if !f.getCopies(failed.piece).isAcknowledged && f.testsOwnStreams(failed.Hop) {
 			f.failedStamps = append(f.failedStamps[max(0, len(f.failedStamps)-maxTrackedBlocks):], failed.stamp)
 		}
 		f.peers.NoteMissingAck(f.peers.GetID(failed.To))
@@ -185,8 +218,8 @@ func (f *Fetcher) reassignUnacked() {
 
 func (f *Fetcher) reassign(failed delegation) {
 	// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
-	isCurrent := failed.block.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
-	if replacement, found := f.peers.GetTopology().Reassign(failed.Hop); found && isCurrent && !failed.isDuplicated {
-		f.sendHop(failed.block, replacement, false)
+	isCurrent := failed.piece.header.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
+	if replacement, found := f.peers.GetTopology().Reassign(f.getRoute(failed.piece), failed.Hop); found && isCurrent && !failed.isDuplicated {
+		f.sendHop(failed.piece, replacement, false)
 	}
 }

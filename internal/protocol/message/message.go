@@ -7,7 +7,7 @@
 //	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
 //	offer      stamp(8) process(8) tipHeight(8)
 //	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
-//	fetch      blockID(32)
+//	fetch      blockID(32) heldChunks(4)
 //	change     rosterChange
 //	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
@@ -15,7 +15,7 @@
 //	forgery    blockID(32) index(4)
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
 //
-// A stream message is a BlockPrefix and its block or a delta, or a transfers packet of any size. An empty message is ignored.
+// A stream message is a BlockPrefix and its block, a delta or a Chunk, or a transfers packet of any size. An empty message is ignored.
 package message
 
 import (
@@ -34,13 +34,13 @@ const (
 	// HeaderSize is the length of what AppendHeader appends.
 	HeaderSize = 6
 	// BlockPrefixSize is the encoded length of a BlockPrefix.
-	BlockPrefixSize = 15
+	BlockPrefixSize = 16
 )
 
 // Kind is the second byte of a datagram or stream message.
 type Kind uint8
 
-// The kinds of packets. KindBlock is only for streams.
+// The kinds of packets. KindBlock and KindChunk are only for streams.
 const (
 	KindQuery Kind = iota + 1
 	KindAnswer
@@ -56,10 +56,16 @@ const (
 	KindVerdictRequest
 	KindVerdictReply
 	KindForgery
+	KindChunk
 )
 
 // IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.
-func IsBlock(payload []byte) bool { return len(payload) > 1 && Kind(payload[1]) == KindBlock }
+func IsBlock(payload []byte) bool {
+	return IsChunk(payload) || len(payload) > 1 && Kind(payload[1]) == KindBlock
+}
+
+// IsChunk reports whether a stream message is a BlockPrefix and a Chunk.
+func IsChunk(payload []byte) bool { return len(payload) > 1 && Kind(payload[1]) == KindChunk }
 
 // AppendHeader begins a datagram.
 func AppendHeader(buffer []byte, kind Kind, epoch uint32) []byte {
@@ -99,19 +105,28 @@ type BlockPrefix struct {
 	Stamp uint64
 }
 
-// AppendEncoded appends version(1) kind(1) root(1) first(2) end(2) stamp(8).
-func (p BlockPrefix) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, Version, byte(KindBlock), p.Assignment.Root), uint16(p.Assignment.First))
-	return appendUint64s(binary.BigEndian.AppendUint16(buffer, uint16(p.Assignment.End)), p.Stamp)
+// AppendEncoded appends version(1) kind(1) root(1) first(2) end(2) coversMachine(1) stamp(8).
+func (p BlockPrefix) AppendEncoded(buffer []byte) []byte { return p.appendFields(buffer, KindBlock) }
+
+// EncodeWithChunk returns the same fields, then the descriptor of chunk.
+func (p BlockPrefix) EncodeWithChunk(chunk *Chunk) []byte {
+	return append(p.appendFields(make([]byte, 0, BlockPrefixSize+len(chunk.Descriptor)), KindChunk), chunk.Descriptor...)
+}
+
+func (p BlockPrefix) appendFields(buffer []byte, kind Kind) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, Version, byte(kind), p.Assignment.Root), uint16(p.Assignment.First))
+	return appendUint64s(appendBool(binary.BigEndian.AppendUint16(buffer, uint16(p.Assignment.End)), p.Assignment.CoversMachine), p.Stamp)
 }
 
 // ReadBlockPrefix reads what BlockPrefix.AppendEncoded wrote.
 func ReadBlockPrefix(reader *wire.Reader) BlockPrefix {
 	readVersion(reader)
-	if kind := Kind(reader.ReadUint8()); kind != KindBlock {
+	if kind := Kind(reader.ReadUint8()); kind != KindBlock && kind != KindChunk {
 		reader.Fail("message kind %d is not a block", kind)
 	}
-	assignment := relay.Assignment{Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16())}
+	assignment := relay.Assignment{
+		Root: reader.ReadUint8(), First: roster.Slot(reader.ReadUint16()), End: roster.Slot(reader.ReadUint16()), CoversMachine: reader.ReadUint8() != 0,
+	}
 	return BlockPrefix{assignment, reader.ReadUint64()}
 }
 

@@ -111,9 +111,7 @@ func (v *View) getStanding(slot roster.Slot) proposer.Standing {
 func (v *View) openRelayStreams() {
 	slots := v.topology.ListRootPeers()
 	if IsOnStandby(v.GetRoles()) || IsOnStandby(v.GetNextRoles()) {
-		for _, hop := range v.topology.PlanProposal() {
-			slots = append(slots, hop.To)
-		}
+		slots = append(slots, v.topology.ListProposalPeers()...)
 	}
 	if roles := v.GetRoles(); roles.Rank == 0 && len(roles.Proposers) == 1 {
 		slots = append(slots, roles.Backups[:min(len(roles.Backups), StandbyCount)]...) // A handover goes straight to one of them.

@@ -8,10 +8,12 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 )
 
+var wholeRoute = Route{Origin: siteEnd}
+
 func newLiveTopology(memberCount int) *Topology {
 	topology := &Topology{Self: roster.Slot(memberCount)}
 	for slot := range roster.Slot(memberCount) {
-		topology.LocalSite = append(topology.LocalSite, Member{slot, true})
+		topology.LocalSite = append(topology.LocalSite, Member{Slot: slot, Live: true})
 	}
 	return topology
 }
@@ -19,8 +21,8 @@ func newLiveTopology(memberCount int) *Topology {
 func TestRootsAndTheirReplacementsAreNotInOneFifthOfTheSlots(t *testing.T) {
 	for memberCount := 5; memberCount <= 700; memberCount++ {
 		topology := newLiveTopology(memberCount)
-		roots := topology.PlanProposal()
-		replacement, _ := topology.Reassign(roots[0])
+		roots := topology.PlanProposal(wholeRoute)
+		replacement, _ := topology.Reassign(wholeRoute, roots[0])
 		require.GreaterOrEqual(t, 5*int(min(roots[1].To, replacement.To)-roots[0].To), memberCount)
 	}
 }
@@ -28,10 +30,30 @@ func TestRootsAndTheirReplacementsAreNotInOneFifthOfTheSlots(t *testing.T) {
 func TestReassignTriesEveryMemberOnce(t *testing.T) {
 	for memberCount := rootCount; memberCount <= 100; memberCount++ {
 		topology, tried := newLiveTopology(memberCount), map[roster.Slot]bool{}
-		for hop, found := topology.Reassign(topology.PlanProposal()[0]); found; hop, found = topology.Reassign(hop) {
+		for hop, found := topology.Reassign(wholeRoute, topology.PlanProposal(wholeRoute)[0]); found; hop, found = topology.Reassign(wholeRoute, hop) {
 			require.False(t, tried[hop.To])
 			tried[hop.To] = true
 		}
 		require.Len(t, tried, memberCount-rootCount)
 	}
+}
+
+func TestFailedGatewayIsReplacedOnceOnItsMachine(t *testing.T) {
+	topology := newLiveTopology(8)
+	for index := range topology.LocalSite {
+		topology.LocalSite[index].Machine = uint64(1 + index/4)
+	}
+	replacement, found := topology.Reassign(wholeRoute, Hop{To: 4, Assignment: Assignment{CoversMachine: true}})
+	require.True(t, found)
+	require.Equal(t, Hop{To: 5, Assignment: Assignment{CoversMachine: true}, FailureCount: 1}, replacement)
+	_, found = topology.Reassign(wholeRoute, replacement)
+	require.False(t, found)
+}
+
+func TestProposerReplacesTheOnlyRootItself(t *testing.T) {
+	topology, route := newLiveTopology(2), Route{IsChunk: true}
+	topology.Self = 0
+	replacement, found := topology.Reassign(route, topology.PlanProposal(route)[0])
+	require.True(t, found)
+	require.Equal(t, topology.Self, replacement.To)
 }

@@ -1,11 +1,14 @@
 // Package relay plans how a block spreads from its proposer to every validator.
 //
-// The proposer hands the block to two roots in its own site. Each passes it to one root of every
-// other site, so a site link is crossed twice, over connections that stay warm when the proposer
-// changes. Within a site, a node that is given a range of slots splits it into Fanout parts and
-// delegates each to the part's first live member that is not a root. Ranges travel with the block,
-// so nodes need not agree on who is live. A sender reassigns the range of a delegate that does not
-// acknowledge the block, and a node that the plan misses fetches it.
+// The nodes of a tree are machines. A block enters a machine through its gateway, the first live member, which
+// passes it to the others there. A small block travels whole, in tree 0. A large one travels as chunks, which
+// take turns in TreeCount trees with different interior machines.
+//
+// The proposer hands each piece to the tree's two roots in its own site. Each passes it to one root of every
+// other site, over connections that stay warm when the proposer changes. Within a site, a node that is given
+// a range of machines splits it into parts, and delegates each to one of its machines. Ranges travel with the
+// piece, so nodes need not agree on who is live. A sender reassigns the range of a delegate that does not
+// acknowledge, and a node that the plan misses fetches what it lacks.
 package relay
 
 import (
@@ -17,30 +20,65 @@ import (
 )
 
 const (
-	// Fanout bounds what a node sends within its site. It reaches 780 validators in four hops. A sender's
-	// copies go out one after another, so on small machines a wider tree is slower.
-	Fanout = 5
+	// TreeCount trees each carry a quarter of a large block.
+	TreeCount = 4
+	// BlockFanout and ChunkFanout bound the machines to which a node sends a piece within its site. A sender's
+	// copies go out one after another. Chunks reach 182 machines in two hops, and whole blocks 399 in three.
+	BlockFanout, ChunkFanout = 7, 13
 	// rootCount is the number of independent copies that enter each site.
 	rootCount = 2
 )
 
-// Assignment is what the receiver of a block must do with it. The zero Assignment is nothing.
-type Assignment struct {
-	// Root, if not 0, makes the receiver pass the block to the Root-th root of each other site.
-	Root uint8
-	// The receiver covers the members of its site with First <= slot < End.
-	First, End roster.Slot
+// Route selects the tree for one piece.
+type Route struct {
+	// Tree is 0 unless IsChunk.
+	Tree    int
+	IsChunk bool
+	// Origin is the proposer, which serves its own machine. It need not be a member.
+	Origin roster.Slot
 }
 
-// HasWork reports whether other validators depend on the receiver.
-func (a Assignment) HasWork() bool { return a.First < a.End }
+func (r Route) getMaxFanout() int {
+	if r.IsChunk {
+		return ChunkFanout
+	}
+	return BlockFanout
+}
 
-var wholeSite = Assignment{End: math.MaxUint16}
+// listRoots returns the roots of route in s. Where a root sends to every machine itself, a second one would double
+// the bytes that each receives, so chunks have only one.
+func (r Route) listRoots(s *site) []*machine {
+	roots := s.roots[r.Tree][:]
+	if roots[0] == nil {
+		return nil
+	} else if roots[1] == nil || r.IsChunk && s.isSmall() {
+		return roots[:1]
+	}
+	return roots
+}
+
+// Assignment is what the receiver of a piece must do with it. The zero Assignment is nothing.
+type Assignment struct {
+	// Root, if not 0, makes the receiver pass the piece to the Root-th root of each other site.
+	Root uint8
+	// The receiver covers the other machines of its site whose lowest slot is First <= slot < End.
+	First, End roster.Slot
+	// CoversMachine makes it pass the piece to the other members on its own machine.
+	CoversMachine bool
+}
+
+// HasRange reports whether other machines depend on the receiver.
+func (a Assignment) HasRange() bool { return a.First < a.End }
+
+// HasWork reports whether other validators depend on the receiver.
+func (a Assignment) HasWork() bool { return a.HasRange() || a.CoversMachine }
+
+const siteEnd = math.MaxUint16
 
 // CoversSite reports whether the receiver acts as a root.
-func (a Assignment) CoversSite() bool { return a.End == wholeSite.End }
+func (a Assignment) CoversSite() bool { return a.End == siteEnd }
 
-// Hop is one transmission of a block.
+// Hop is one transmission of a piece.
 type Hop struct {
 	To         roster.Slot
 	Assignment Assignment
@@ -50,99 +88,143 @@ type Hop struct {
 	isReversed bool
 }
 
-// Member is a validator that should receive blocks.
-type Member struct {
-	Slot roster.Slot
-	Live bool
+func (t *Topology) newHop(to *machine, assignment Assignment) Hop {
+	assignment.CoversMachine = len(to.liveSlots) > 1
+	return Hop{To: t.getGateway(to), Assignment: assignment, isReversed: assignment.Root > 1}
 }
 
-// Topology is one node's view of the validators, by site.
-type Topology struct {
-	// Self is the node's slot.
-	Self roster.Slot
-	// LocalSite and each of RemoteSites are in slot order.
-	LocalSite   []Member
-	RemoteSites [][]Member
-}
-
-// PlanProposal returns the hops with which the proposer, a live member of LocalSite, starts a block.
-func (t *Topology) PlanProposal() (hops []Hop) {
-	for root := uint8(1); root <= rootCount; root++ {
-		assignment := Assignment{Root: root, End: wholeSite.End}
-		switch slot, found := findRoot(t.LocalSite, root); {
-		case found && slot != t.Self:
-			hops = append(hops, Hop{To: slot, Assignment: assignment, isReversed: root > 1})
-		case found || root == 1:
-			hops = append(hops, t.PlanAssignment(assignment)...)
+// PlanProposal returns the hops with which a member of LocalSite starts a piece.
+func (t *Topology) PlanProposal(route Route) (hops []Hop) {
+	local := t.getSites()[0]
+	roots := route.listRoots(local)
+	for index := range max(len(roots), 1) {
+		var root *machine
+		if index < len(roots) {
+			root = roots[index]
+		}
+		if root != nil && root.holdsSlot(t.Self) && route.IsChunk { // A proposer has enough to do.
+			root = local.findNext(root, roots[len(roots)-1-index])
+		}
+		if assignment := (Assignment{Root: uint8(index + 1), End: siteEnd}); root == nil || root.holdsSlot(t.Self) {
+			hops = append(hops, t.PlanAssignment(route, assignment)...)
+		} else {
+			hops = append(hops, t.newHop(root, assignment))
 		}
 	}
-	return hops
+	return append(hops, t.PlanAssignment(route, Assignment{CoversMachine: true})...)
 }
 
-// PlanAssignment returns the hops that carry out assignment.
-func (t *Topology) PlanAssignment(assignment Assignment) (hops []Hop) {
+// PlanAssignment returns the hops that carry out assignment, those on which the most validators depend first.
+func (t *Topology) PlanAssignment(route Route, assignment Assignment) (hops []Hop) {
 	if assignment.Root != 0 {
-		for _, site := range t.RemoteSites {
-			if slot, found := findRoot(site, assignment.Root); found {
-				hops = append(hops, Hop{To: slot, Assignment: wholeSite, isReversed: assignment.Root > 1})
+		for _, remote := range t.getSites()[1:] {
+			if roots := route.listRoots(remote); int(assignment.Root) <= len(roots) {
+				hop := t.newHop(roots[assignment.Root-1], Assignment{End: siteEnd})
+				hop.isReversed = assignment.Root > 1
+				hops = append(hops, hop)
 			}
 		}
 	}
-	if !assignment.HasWork() {
-		return hops
-	}
-	members := slices.DeleteFunc(slices.Clone(t.LocalSite), func(member Member) bool {
-		return member.Slot < assignment.First || member.Slot >= assignment.End
-	})
-	roots := listRoots(t.LocalSite, 1)
-	for index, member := range members {
-		// A root already has an assignment of its own, so it gets a copy and no range.
-		isRoot := slices.Contains(roots, member.Slot)
-		if isRoot && member.Slot != t.Self {
-			hops = append(hops, Hop{To: member.Slot})
+	if assignment.HasRange() {
+		machines, maxFanout := t.getSites()[0].listRange(assignment), route.getMaxFanout()
+		// Both roots must find the same parts, or their delegates would send everything twice.
+		if !assignment.CoversSite() || len(machines) <= maxFanout+1 {
+			machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.holdsSlot(t.Self) })
 		}
-		members[index].Live = member.Live && !isRoot && member.Slot != t.Self
+		// Splitting live and suspected machines alike keeps the tree, and so its connections, stable.
+		for part := range slices.Chunk(machines, computePartSize(len(machines), maxFanout)) {
+			hops = append(hops, t.planPart(route, part)...)
+		}
 	}
-	// Splitting live and suspected members alike keeps the tree, and so its connections, stable.
-	for part := range slices.Chunk(members, getPartSize(len(members))) {
-		for _, slot := range listFirstLive(part, 1) {
-			hops = append(hops, Hop{To: slot, Assignment: Assignment{First: slot + 1, End: part[len(part)-1].Slot + 1}})
+	if assignment.CoversMachine {
+		for _, slot := range t.listSiblings() {
+			hops = append(hops, Hop{To: slot})
 		}
 	}
 	return hops
 }
 
-// Reassign returns a hop that gives the assignment of failed to another live member of its range. Successive
-// calls try each such member once.
-func (t *Topology) Reassign(failed Hop) (replacement Hop, found bool) {
-	isFailed := func(member Member) bool { return member.Slot == failed.To }
-	site := t.LocalSite
-	if index := slices.IndexFunc(t.RemoteSites, func(site []Member) bool { return slices.ContainsFunc(site, isFailed) }); index >= 0 {
-		site = t.RemoteSites[index]
+// planPart returns the hop to the delegate of part or, if it has none, one to each of its machines.
+func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
+	needsPiece := func(m *machine) bool { return m.isLive() && !m.holdsSlot(t.Self) && !m.holdsSlot(route.Origin) }
+	roots := route.listRoots(t.getSites()[0])
+	delegate := findBest(part, route.Tree*len(part)/TreeCount, func(m *machine) (cost int, isAllowed bool) {
+		if route.IsChunk {
+			cost = min(m.rootCount, 1)
+		}
+		if m.isBusy {
+			cost += 2
+		}
+		return cost, needsPiece(m) && !slices.Contains(roots, m)
+	})
+	if delegate != nil && len(part) > 1 {
+		return []Hop{t.newHop(delegate, Assignment{First: part[0].slots[0], End: part[len(part)-1].slots[0] + 1})}
 	}
-	roots := listRoots(site, 1)
-	var candidates []roster.Slot
-	for _, member := range site {
-		if member.Live && member.Slot >= failed.Assignment.First && member.Slot < failed.Assignment.End && !slices.Contains(roots, member.Slot) {
-			candidates = append(candidates, member.Slot)
+	for _, leaf := range part {
+		if needsPiece(leaf) {
+			hops = append(hops, t.newHop(leaf, Assignment{}))
 		}
 	}
-	if failed.FailureCount >= len(candidates) {
+	return hops
+}
+
+// computePartSize returns the size of the parts that reach machineCount machines in the fewest hops, and then with the least fanout.
+func computePartSize(machineCount, maxFanout int) int {
+	countReached := func(fanout, hopCount int) (count int) {
+		for range hopCount {
+			count = fanout * (count + 1)
+		}
+		return count
+	}
+	fanout, hopCount := 1, 1
+	for countReached(maxFanout, hopCount) < machineCount {
+		hopCount++
+	}
+	for countReached(fanout, hopCount) < machineCount {
+		fanout++
+	}
+	return max(1, (machineCount+fanout-1)/fanout)
+}
+
+// Reassign returns a hop that gives the assignment of failed to another live member. Successive calls try each other
+// machine of its range once. If the only root of the node's own piece has no such replacement, the hop is to the node itself.
+func (t *Topology) Reassign(route Route, failed Hop) (replacement Hop, found bool) {
+	s, failedMachine := t.findMachine(failed.To)
+	if s == nil {
 		return Hop{}, false
 	}
-	if replacement = failed; failed.isReversed {
+	roots := route.listRoots(s)
+	candidates := slices.DeleteFunc(slices.Clone(s.listRange(failed.Assignment)), func(m *machine) bool {
+		return !m.isLive() || slices.Contains(roots, m) || m.holdsSlot(route.Origin)
+	})
+	if failed.isReversed {
 		slices.Reverse(candidates)
 	}
-	replacement.FailureCount++
-	// The node itself is skipped only here, so that all senders choose the same members, whose streams stay open.
-	if replacement.To = candidates[replacement.FailureCount*computeStride(len(candidates))%len(candidates)]; replacement.To == t.Self {
-		return t.Reassign(replacement)
+	replacement = failed
+	for stride := computeStride(len(candidates)); replacement.FailureCount < len(candidates); {
+		replacement.FailureCount++
+		// The node's own machine is skipped only here, so that all senders choose the same members, whose streams stay open.
+		if next := candidates[replacement.FailureCount*stride%len(candidates)]; next != failedMachine && !next.holdsSlot(t.Self) {
+			replacement.To, replacement.Assignment.CoversMachine = t.getGateway(next), len(next.liveSlots) > 1
+			return replacement, true
+		}
 	}
+	replacement.FailureCount++
+	if failed.Assignment.Root != 0 && len(roots) == 1 {
+		replacement.To, replacement.Assignment.CoversMachine = t.Self, false
+		return replacement, true
+	}
+	// Only the gateway may have failed. One further attempt bounds what a slow machine receives.
+	index := slices.IndexFunc(failedMachine.liveSlots, func(slot roster.Slot) bool { return slot != failed.To && !t.hasFailed(slot) })
+	if index < 0 || failed.FailureCount > len(candidates) {
+		return Hop{}, false
+	}
+	replacement.To = failedMachine.liveSlots[index]
 	return replacement, true
 }
 
 // computeStride returns a step of at least three eighths of count that visits all of count indexes. Consecutive
-// slots often fail together, since they share a host or a release, and one such step leaves a failed fifth.
+// machines often fail together, since they share a rack or a release, and one such step leaves a failed fifth.
 func computeStride(count int) int {
 	for stride := (3*count + 7) / 8; ; stride++ {
 		if new(big.Int).GCD(nil, nil, big.NewInt(int64(stride)), big.NewInt(int64(count))).Int64() == 1 {
@@ -151,58 +233,51 @@ func computeStride(count int) int {
 	}
 }
 
-// ListRootPeers returns the members of other sites to which the node passes blocks as a root, now
-// or after a root has failed in either site.
-func (t *Topology) ListRootPeers() (slots []roster.Slot) {
-	if slices.Contains(listRootCandidates(t.LocalSite), t.Self) {
-		for _, site := range t.RemoteSites {
-			slots = append(slots, listRootCandidates(site)...)
-		}
+// ListProposalPeers returns the members to which the node sends its own blocks.
+func (t *Topology) ListProposalPeers() (slots []roster.Slot) {
+	hops := t.PlanProposal(Route{Origin: t.Self})
+	for tree := range TreeCount {
+		hops = append(hops, t.PlanProposal(Route{tree, true, t.Self})...)
 	}
-	return slots
+	for _, hop := range hops {
+		slots = append(slots, hop.To)
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }
 
-// listRootCandidates returns the roots of site, the members that follow them once they are suspected, and
-// their first replacements.
-func listRootCandidates(site []Member) []roster.Slot {
-	slots, outsider := listRoots(site, 2), Topology{Self: wholeSite.End, LocalSite: site}
-	for _, root := range outsider.PlanProposal() {
-		if replacement, found := outsider.Reassign(root); found && !slices.Contains(slots, replacement.To) {
+// ListRootPeers returns the members of other sites to which the node passes pieces as a root, now
+// or after a root has failed in either site.
+func (t *Topology) ListRootPeers() (slots []roster.Slot) {
+	if !t.IsGateway() {
+		return nil
+	}
+	for tree := range TreeCount {
+		if sites := t.getSites(); slices.Contains(listRootCandidates(sites[0], tree), t.Self) {
+			for _, remote := range sites[1:] {
+				slots = append(slots, listRootCandidates(remote, tree)...)
+			}
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
+// listRootCandidates returns the gateways of the roots of tree in s, of the machines that follow them once they are
+// suspected, and of their first replacements.
+func listRootCandidates(s *site, tree int) (slots []roster.Slot) {
+	outsider, route := Topology{Self: siteEnd, sites: []*site{s}}, Route{Tree: tree, Origin: siteEnd}
+	for index, root := range route.listRoots(s) {
+		hop := outsider.newHop(root, Assignment{Root: uint8(index + 1), End: siteEnd})
+		if slots = append(slots, hop.To); len(s.machines) <= rootCount {
+			continue
+		}
+		if next := s.findNext(root, nil); next != nil {
+			slots = append(slots, outsider.getGateway(next))
+		}
+		if replacement, found := outsider.Reassign(route, hop); found && replacement.To != outsider.Self {
 			slots = append(slots, replacement.To)
 		}
 	}
 	return slots
-}
-
-// listFirstLive returns the slots of the first count live members, or of all if there are fewer.
-func listFirstLive(members []Member, count int) (slots []roster.Slot) {
-	for i := 0; i < len(members) && len(slots) < count; i++ {
-		if members[i].Live {
-			slots = append(slots, members[i].Slot)
-		}
-	}
-	return slots
-}
-
-// listRoots returns the first count live members of site, and count others from the start of its middle part
-// on. So the roots, for which count is 1, are not both in one fifth of consecutive slots.
-func listRoots(site []Member, count int) []roster.Slot {
-	slots, partSize := listFirstLive(site, count), getPartSize(len(site))
-	middle := len(site) / 2 / partSize * partSize
-	for offset := 0; offset < len(site) && len(slots) < rootCount*count; offset++ {
-		if member := site[(middle+offset)%len(site)]; member.Live && !slices.Contains(slots, member.Slot) {
-			slots = append(slots, member.Slot)
-		}
-	}
-	return slots
-}
-
-func getPartSize(memberCount int) int { return max(1, (memberCount+Fanout-1)/Fanout) }
-
-// findRoot returns the slot of the ordinal-th root of site, counting from 1.
-func findRoot(site []Member, ordinal uint8) (roster.Slot, bool) {
-	if slots := listRoots(site, 1); len(slots) >= int(ordinal) {
-		return slots[ordinal-1], true
-	}
-	return 0, false
 }

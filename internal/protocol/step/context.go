@@ -43,7 +43,7 @@ func (c *Context) BeginOutput() {
 	c.Output = Output{
 		Datagrams: previous.Datagrams[:0], Messages: truncate(previous.Messages), Verify: truncate(previous.Verify),
 		Records: truncate(previous.Records), Executed: truncate(previous.Executed), Snapshots: truncate(previous.Snapshots),
-		Decided: previous.Decided[:0], Stages: previous.Stages[:0],
+		Assemblies: truncate(previous.Assemblies), Decided: previous.Decided[:0], Stages: previous.Stages[:0],
 	}
 	c.payloads, c.isOutputTaken = c.payloads[:0], false
 }
@@ -100,7 +100,12 @@ func (c *Context) SendBlock(to chain.ValidatorID, prefix message.BlockPrefix, bl
 
 // SendDelta is SendBlock for a block that travels as delta.
 func (c *Context) SendDelta(to chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block, delta []byte) {
-	c.Output.Messages = append(c.Output.Messages, Message{to, prefix.AppendEncoded(nil), block, delta})
+	c.Output.Messages = append(c.Output.Messages, Message{To: to, Prefix: prefix.AppendEncoded(nil), Block: block, Delta: delta})
+}
+
+// SendChunk is SendBlock for one chunk. block is nil unless the node has made the chunk from it.
+func (c *Context) SendChunk(to chain.ValidatorID, prefix message.BlockPrefix, block *chain.Block, chunk *message.Chunk) {
+	c.Output.Messages = append(c.Output.Messages, Message{To: to, Prefix: prefix.EncodeWithChunk(chunk), Block: block, Chunk: chunk.Data})
 }
 
 // NewStamp returns an ID that is unique to this process and from which GetStampTime recovers the

@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/protocol/message"
 )
 
 // Datagram is a payload for one peer's ReceiveDatagram. It may be lost, duplicated or reordered.
@@ -23,11 +24,15 @@ type Message struct {
 	Block  *chain.Block
 	// Delta, unless it is nil, encodes Block by reference to an earlier message of the same stream.
 	Delta []byte
+	// Chunk, unless it is nil, is the part of a block that Prefix describes. Block may then be nil.
+	Chunk []byte
 }
 
 // GetBody returns the bytes that follow Prefix.
 func (m *Message) GetBody() []byte {
-	if m.Delta != nil || m.Block == nil {
+	if m.Chunk != nil {
+		return m.Chunk
+	} else if m.Delta != nil || m.Block == nil {
 		return m.Delta
 	}
 	return m.Block.Bytes()
@@ -42,6 +47,8 @@ type Output struct {
 	// Jobs are the signature checks that the driver runs, and then passes to ConfirmJob.
 	Jobs []*verdict.Job
 	// Verify lists the blocks among Jobs. Drivers ignore it.
+	// Assemblies lists blocks whose chunks the driver decodes and reports with ConfirmAssembled.
+	Assemblies []message.Assembly
 	Verify []*chain.Block
 	// VerifyTransfers are the forwarded transfers among Jobs, and VerifyParts their verdicts. Drivers ignore both.
 	VerifyTransfers []chain.Transfer

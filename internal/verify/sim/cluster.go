@@ -11,6 +11,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -61,10 +62,12 @@ type Cluster struct {
 	nodes     []*node
 	nodesByID map[chain.ValidatorID]*node
 	// keyLostAt has the keys that are not in nodesByID any more.
-	keyLostAt    map[chain.ValidatorID]time.Duration
-	network      conditions
-	clients      clients
-	checker      checker
+	keyLostAt map[chain.ValidatorID]time.Duration
+	network   conditions
+	clients   clients
+	checker   checker
+	// splitBlocks maps the ID of each block that was sent as chunks to the block.
+	splitBlocks  sync.Map
 	profileBook  profileBook
 	faultHistory []string
 }

@@ -15,6 +15,9 @@ const (
 	// messageCost is for sending or receiving one write to a stream, and streamByteCost for each of its bytes.
 	messageCost
 	streamByteCost
+	// The same within one machine, where no network card is involved. See journal/relay-by-machine.md.
+	loopbackMessageCost
+	loopbackByteCost
 	// signatureCost is for one signature in a block's batch, and submissionCost for one transfer from a client.
 	signatureCost
 	submissionCost
@@ -40,6 +43,8 @@ var unitCosts = [costKindCount]struct {
 	receiveDatagramCost: {"datagrams received", 60 * time.Microsecond},
 	messageCost:         {"messages", 200 * time.Microsecond},
 	streamByteCost:      {"stream bytes", 10 * time.Nanosecond},
+	loopbackMessageCost: {"loopback messages", 50 * time.Microsecond},
+	loopbackByteCost:    {"loopback bytes", 2 * time.Nanosecond},
 	signatureCost:       {"signatures", 4 * time.Microsecond},
 	submissionCost:      {"submissions", 30 * time.Microsecond},
 	executionCost:       {"execution", time.Microsecond},

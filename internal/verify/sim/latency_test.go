@@ -169,7 +169,7 @@ func (c *Cluster) drawFifthWithAllRoots() []*node {
 		for slot := site; slot < len(c.nodes); slot += siteCount {
 			topology.LocalSite = append(topology.LocalSite, relay.Member{Slot: roster.Slot(slot), Live: true})
 		}
-		for _, hop := range topology.PlanProposal() {
+		for _, hop := range topology.PlanProposal(relay.Route{Origin: chain.MaxRosterSize}) {
 			if root := c.nodes[hop.To]; root != targets[0] {
 				targets = append(targets, root)
 			}

@@ -98,14 +98,22 @@ func (n *node) sendMessage(message engine.Message) {
 	if message.Block != nil && !message.Block.Flags.Has(chain.FlagNotice) {
 		m.runSerially(func() { c.checker.noteBlock(message.Block) })
 	}
+	if message.Block != nil && message.Chunk != nil {
+		c.splitBlocks.Store(message.Block.ID, message.Block)
+	}
 	to, sender := c.nodesByID[message.To], n.disk.id
 	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) || exceedsLimit(size, to.sickness.maxMessageSize) {
 		return
 	}
-	m.chargeMessage(size)
+	isLoopback := to.machine == m
+	m.chargeMessage(size, isLoopback)
 	m.usage.sentMessageCount++
-	m.usage.sentByteCount += uint64(size)
-	n.linkFreeAt = max(n.linkFreeAt, m.getTime()) + time.Duration(size)*(streamByteTime+n.sickness.byteTime)
+	byteTime := n.sickness.byteTime
+	if !isLoopback {
+		m.usage.sentByteCount += uint64(size)
+		byteTime += streamByteTime
+	}
+	n.linkFreeAt = max(n.linkFreeAt, m.getTime()) + time.Duration(size)*byteTime
 	if _, isDialed := n.streamOpenAt[to]; !isDialed {
 		n.streamOpenAt[to] = m.getTime() + handshakeFlights*n.drawDelay(to)
 	}
@@ -119,9 +127,11 @@ func (n *node) sendMessage(message engine.Message) {
 	}
 	n.streamArrivalAt[to] = max(n.streamArrivalAt[to], arrivalAt)
 	m.sendEvent(arrivalAt, event{node: to, engine: to.engine, action: func() {
-		to.machine.chargeMessage(size)
+		to.machine.chargeMessage(size, isLoopback)
 		// In a run with thousands of validators, they share one copy of each block.
-		if message.Block != nil && (message.Delta == nil || len(c.machineShards) > 0) {
+		if message.Chunk != nil {
+			to.engine.ReceiveChunk(to.readClock(), sender, message.Prefix, message.Chunk)
+		} else if message.Block != nil && (message.Delta == nil || len(c.machineShards) > 0) {
 			to.engine.ReceiveBlock(to.readClock(), sender, message.Prefix, message.Block)
 		} else {
 			to.engine.ReceiveMessage(to.readClock(), sender, slices.Concat(message.Prefix, message.Delta))
@@ -130,7 +140,12 @@ func (n *node) sendMessage(message engine.Message) {
 	}})
 }
 
-func (m *machine) chargeMessage(size int) {
+func (m *machine) chargeMessage(size int, isLoopback bool) {
+	if isLoopback {
+		m.chargeCost(loopbackMessageCost, 1)
+		m.chargeCost(loopbackByteCost, size)
+		return
+	}
 	m.chargeCost(messageCost, 1)
 	m.chargeCost(streamByteCost, size)
 }

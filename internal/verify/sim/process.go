@@ -146,6 +146,7 @@ func (n *node) step() {
 		n.sendMessage(message)
 	}
 	n.queueVerification(output)
+	n.queueAssemblies(output)
 	if len(output.Records) > 0 {
 		n.disk.records, n.lastBatch = append(n.disk.records, output.Records...), output.Batch
 		n.syncDisk()
