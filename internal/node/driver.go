@@ -50,7 +50,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header
 	}
-	runner := &engineRunner{network: s.network, metrics: n.metrics, queues: newWorkQueues(), startedAt: time.Now(), bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
+	runner := &engineRunner{network: s.network, tracer: &n.tracer, metrics: n.metrics, queues: newWorkQueues(), startedAt: time.Now(), bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
 	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
 	runner.updateProfiles(0)
 	runner.engine.SetRosterUnverified(discoveryReason)

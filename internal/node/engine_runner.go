@@ -19,6 +19,7 @@ import (
 type engineRunner struct {
 	network   *p2p.Network
 	metrics   *metricSet
+	tracer    *blockTracer
 	queues    *workQueues
 	startedAt time.Time
 	bootClock clock.BootClock
@@ -31,6 +32,8 @@ type engineRunner struct {
 	isRunning bool
 	// stepDueAt is the deadline that the engine's last step asked for, or 0 before the first step.
 	stepDueAt time.Duration
+	// forwardedAt is when the sender of the latest message began to write it, on its own clock.
+	forwardedAt time.Time
 	// bootOrigin is the bootClock time of startedAt, or 0 before the first readClock.
 	bootOrigin time.Duration
 }
@@ -147,6 +150,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 	}
 	r.queues.verifications.push(output.Jobs...)
 	r.queues.pushSnapshots(output.Snapshots)
+	r.tracer.noteOutput(output, r.forwardedAt)
 	r.metrics.observeStages(output.Stages)
 }
 
@@ -172,9 +176,9 @@ func (r *engineRunner) receiveDatagrams(datagrams []p2p.Datagram) {
 	})
 }
 
-func (r *engineRunner) receiveMessage(from chain.ValidatorID, payload []byte) {
+func (r *engineRunner) receiveMessage(from chain.ValidatorID, payload []byte, sentAt time.Time) {
 	r.step(func(e *engine.Engine, now time.Duration) {
-		if r.epochFilter.admitMessage(from, payload) {
+		if r.forwardedAt = sentAt; r.epochFilter.admitMessage(from, payload) {
 			e.ReceiveMessage(now, from, payload)
 		}
 	})

@@ -62,6 +62,7 @@ func (w *logWriter) run(ctx context.Context) error {
 			return fmt.Errorf("store the end of the log: %w", err)
 		}
 		w.metrics.logCommitSeconds.Observe(time.Since(startedAt).Seconds())
+		w.runner.tracer.noteSynced(records)
 
 		var height uint64
 		w.runner.step(func(e *engine.Engine, now time.Duration) {

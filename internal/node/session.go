@@ -103,9 +103,9 @@ func (n *Node) newHandlers() p2p.Handlers {
 				d.runner.step(func(*engine.Engine, time.Duration) {})
 			}
 		},
-		ReceiveMessage: func(from chain.ValidatorID, payload []byte) {
+		ReceiveMessage: func(from chain.ValidatorID, payload []byte, sentAt time.Time) {
 			if d := n.currentDriver.Load(); d != nil {
-				d.runner.receiveMessage(from, payload)
+				d.runner.receiveMessage(from, payload, sentAt)
 			}
 		},
 	}

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/httpclient"
 )
 
 // The search for the last block before a transfer was sent reads minBlockWindow blocks, and then
@@ -39,6 +40,7 @@ type Network interface {
 // It is not safe for concurrent use.
 type Explainer struct {
 	ledger   *ledgerclient.Client
+	dialer   httpclient.Dialer
 	timeline events.Timeline
 	nodes    []inventory.NodeStatus
 	// evictionTimes has, by node, what loadEvictions has found, and searchErrors its result for each span.
@@ -66,7 +68,7 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	}
 	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	return &Explainer{
-		ledger: ledger, timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
+		ledger: ledger, dialer: network.GetEnvironment().Transport, timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
 		evictionTimes: map[string][]int64{}, searchErrors: map[interval]error{},
 	}, nil
 }

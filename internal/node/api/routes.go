@@ -29,6 +29,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	registerRead(s, api, nil, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that no node stores it any more, and 503 that it is out of reach now."))
 	registerRead(s, api, nil, s.getNetwork, describeGet("/v1/network", "getNetwork", "Read the genesis hash, the parameters and some live endpoints."))
 	huma.Register(api, describeGet("/v1/status", "getStatus", "Read the node's report on itself, in any state of health."), s.getStatus)
+	huma.Register(api, describeGet("/v1/traces", "listTraces", "Read when recent blocks passed each stage on this node, in any state of health."), s.listTraces)
 	huma.Register(api, describeGet("/readyz", "checkReady", "200 if the node is serving, 503 otherwise."), s.checkReady)
 	huma.Register(api, describeGet("/healthz", "checkAlive", "200 while the process is alive."), s.checkAlive)
 

@@ -30,6 +30,8 @@ type Config struct {
 	Backend  Backend
 	// FindValidatorName, unless nil, returns the name of a member of the roster, or "".
 	FindValidatorName func(chain.ValidatorID) string
+	// ListBlockTraces, unless nil, returns the traces that the node has of the heights first to last.
+	ListBlockTraces func(first, last uint64) []client.BlockTrace
 	// Metrics serves /metrics. If it is nil, that path is not found.
 	Metrics http.Handler
 	// MaxConnections bounds the clients' connections. The default is their part of the descriptors.Budget.
@@ -49,6 +51,7 @@ type Server struct {
 
 	genesis           *chain.Genesis
 	findValidatorName func(chain.ValidatorID) string
+	listBlockTraces   func(first, last uint64) []client.BlockTrace
 	accounts          chain.Accounts
 	verifier          *signature.Verifier
 
@@ -74,7 +77,7 @@ type publishedState struct {
 func NewServer(config Config) *Server {
 	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
-		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, logger: config.Logger, router: http.NewServeMux(),
+		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),

@@ -21,7 +21,7 @@
 //	stream    frame...                            the first frame in each direction is a hello
 //	frame     length(4) side(8) body
 //	  hello     version(1) genesisHash(32) purpose(1) receiver(8) record
-//	  message   payload
+//	  message   sentAtUnixMicroseconds(8) payload
 //	  request   timeoutMs(4) method payload
 //	  response  status(1) payload                 status 1: the payload is an error message
 //

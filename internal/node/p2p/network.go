@@ -68,8 +68,9 @@ type Handlers struct {
 	ReceiveDatagrams func([]Datagram)
 	// HandleAlarm is called from the same goroutine. See SetAlarm.
 	HandleAlarm func()
-	// ReceiveMessage is called concurrently for different streams, and owns payload.
-	ReceiveMessage func(from chain.ValidatorID, payload []byte)
+	// ReceiveMessage is called concurrently for different streams, and owns payload. sentAt is the start of
+	// the write, on the sender's wall clock.
+	ReceiveMessage func(from chain.ValidatorID, payload []byte, sentAt time.Time)
 }
 
 // Network is one node's connection to its peers.

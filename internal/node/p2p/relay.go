@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,8 @@ import (
 
 const (
 	// MaxMessageSize bounds the payload of a message.
-	MaxMessageSize = 4 << 20
+	MaxMessageSize  = 4 << 20
+	messageTimeSize = 8
 
 	// A peer's queue drops its oldest message when it exceeds either limit, and any message that
 	// has waited for messageExpiry: by then the receiver has fetched the block elsewhere.
@@ -120,7 +122,7 @@ func (n *Network) drainQueue(peer chain.ValidatorID) {
 		case s == nil:
 			nextDialAt = n.getTime() + redialInterval
 			n.openRelayStream(peer)
-		case n.sendFrame(s, messageWriteTimeout, message.parts...) != nil:
+		case n.sendFrame(s, messageWriteTimeout, n.prependTime(message.parts)...) != nil:
 			n.streams.closeStream(s)
 		default:
 			sent = message
@@ -128,6 +130,11 @@ func (n *Network) drainQueue(peer chain.ValidatorID) {
 		}
 		message = n.getNextMessage(peer, sent)
 	}
+}
+
+// prependTime returns the parts of a message's frame.
+func (n *Network) prependTime(parts [][]byte) [][]byte {
+	return append([][]byte{binary.BigEndian.AppendUint64(nil, uint64(n.config.readWallClock().UnixMicro()))}, parts...)
 }
 
 // openRelayStream adds a stream to the table, unless the dial fails.
@@ -151,8 +158,8 @@ func (n *Network) openRelayStream(peer chain.ValidatorID) {
 func (n *Network) receiveMessages(s *stream) {
 	var delayed chan delayedMessage
 	for {
-		payload, err := n.receiveFrame(s, MaxMessageSize)
-		if err != nil {
+		payload, err := n.receiveFrame(s, messageTimeSize+MaxMessageSize)
+		if err != nil || len(payload) < messageTimeSize {
 			return
 		}
 		delay := s.delay + n.inboundLink.Load().getDelay()
@@ -189,6 +196,6 @@ func (n *Network) deliverDelayedMessages(from chain.ValidatorID, delayed <-chan 
 func (n *Network) deliverMessage(from chain.ValidatorID, payload []byte) {
 	n.counters.add(messagesReceived, 1)
 	if n.handlers.ReceiveMessage != nil {
-		n.handlers.ReceiveMessage(from, payload)
+		n.handlers.ReceiveMessage(from, payload[messageTimeSize:], time.UnixMicro(int64(binary.BigEndian.Uint64(payload))))
 	}
 }

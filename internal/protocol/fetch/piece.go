@@ -54,3 +54,10 @@ func (f *Fetcher) getRoute(p piece) relay.Route {
 	}
 	return route
 }
+
+// isNewPiece reports whether p is of an undecided height, and the node holds neither it nor its block.
+func (f *Fetcher) isNewPiece(p piece) bool {
+	partial := f.findPartial(p.id)
+	isHeld := f.chain.FindNode(p.id) != nil || p.chunk != nil && partial != nil && partial.held.Contains(p.chunk.Index)
+	return p.header.Height > f.chain.GetRoot().Height && !isHeld
+}

@@ -8,6 +8,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/relay"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 const (
@@ -81,6 +82,10 @@ func (f *Fetcher) relayPiece(from chain.ValidatorID, prefix message.BlockPrefix,
 		assignment.CoversMachine = assignment.CoversMachine || missing.isRelayed && f.step.Now >= f.catchingUpUntil && f.peers.GetTopology().IsGateway()
 	}
 	isFenced := from == p.header.Proposer && f.peers.IsFenced(from) && !p.header.Flags.Has(chain.FlagNotice) && missing == nil
+	if !isFenced && f.isNewPiece(p) {
+		arrival := step.Arrival{Height: p.header.Height, BlockID: p.id, Tree: f.getRoute(p).Tree, From: from, IsFetched: missing != nil && missing.requestedFrom == from}
+		f.step.Output.Arrivals = append(f.step.Output.Arrivals, arrival)
+	}
 	if !isFenced && assignment.HasWork() {
 		f.sendHops(p, f.peers.GetTopology().PlanAssignment(f.getRoute(p), assignment))
 	}

@@ -64,10 +64,22 @@ type Output struct {
 	Snapshots []*execution.State
 	// Decided lists the transfers submitted here whose nonce was used or expired by Executed.
 	Decided []Decision
+	// Arrivals lists the new blocks and chunks, for the driver's trace.
+	Arrivals []Arrival
 	// Stages lists durations for the driver's metrics.
 	Stages []StageTime
 	// Deadline is the latest time for the next Step.
 	Deadline time.Duration
+}
+
+// Arrival says that a peer has sent a block, or a chunk that travels in Tree.
+type Arrival struct {
+	Height  uint64
+	BlockID chain.Hash
+	Tree    int
+	From    chain.ValidatorID
+	// IsFetched says that the node had asked From for it.
+	IsFetched bool
 }
 
 // Decision is the final answer for a transfer submitted to this node.
