@@ -9,32 +9,6 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 )
 
-// probeBackups sends every backup an empty batch while the pool has work and no proposer acknowledges. So
-// one timeout shows which of them have failed too.
-func (f *Forwarder) probeBackups() {
-	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool {
-		hasExpired := f.step.AwaitDeadline(sent.deadline)
-		if hasExpired {
-			f.peers.NoteMissingAck(sent.to)
-		}
-		return hasExpired
-	})
-	isAcknowledging := func(id chain.ValidatorID) bool { return !f.peers.HasMissedAck(id) }
-	if !f.hasWork || !f.peers.HasQuorum() || slices.ContainsFunc(f.proposers, isAcknowledging) || f.step.Now < f.nextProbeAt {
-		return
-	}
-	timeout := f.peers.GetAckTimeout(false)
-	f.nextProbeAt = f.step.Now + 2*timeout
-	for _, slot := range f.peers.GetRoles().Backups {
-		if !f.peers.IsSelf(slot) {
-			probe := message.Transfers{Stamp: f.step.NewStamp()}
-			f.step.SendPacket(f.peers.GetID(slot), message.KindTransfers, probe.AppendEncoded)
-			f.backupProbes = append(f.backupProbes, packet{to: f.peers.GetID(slot), stamp: probe.Stamp, deadline: f.step.Now + timeout})
-		}
-	}
-	f.step.WakeAt(f.step.Now + timeout)
-}
-
 // findBackup returns the first responsive backup, if possible one that has missed no acknowledgement.
 func (f *Forwarder) findBackup() (id chain.ValidatorID, found bool) {
 	backups := f.peers.GetRoles().Backups

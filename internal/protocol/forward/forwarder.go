@@ -47,9 +47,6 @@ type Forwarder struct {
 
 	// inOrderKeys holds keys that a crowded pool has admitted, and that open no gap together with the others.
 	inOrderKeys map[chain.NonceKey]bool
-	// backupProbes wait for their acknowledgements. No further ones are sent before nextProbeAt.
-	backupProbes []packet
-	nextProbeAt  time.Duration
 	// detoured holds pooled entries that went to a backup instead of the proposer.
 	detoured []*mempool.Entry
 	// proposers are those that pool was last routed to.
@@ -196,7 +193,6 @@ func (f *Forwarder) Step() {
 		f.expirePackets(l)
 		f.checkEntries(l)
 	}
-	f.probeBackups()
 	f.sendPending()
 	f.sendPooled()
 	f.pending.resetIfIdle(f.step.Now)

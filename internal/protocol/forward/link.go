@@ -314,7 +314,6 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 			l.unacked, l.unackedSince = slices.Delete(l.unacked, index, index+1), 0
 		}
 	}
-	f.backupProbes = slices.DeleteFunc(f.backupProbes, func(sent packet) bool { return sent.stamp == ack.Stamp })
 	f.datagramLimits.noteLateAck(ack.Stamp)
 	f.stream.noteAck(ack.Stamp)
 	f.delegation.noteAck(f.step.Now, ack)

@@ -40,8 +40,10 @@ type Proposer struct {
 	blockedAt time.Duration
 	// offers has the latest offer of each peer.
 	offers   []offer
-	watch    watch
-	arrivals arrivals
+	detector detector
+	// ownDemotion is that of the last notice that this node sent.
+	ownDemotion peers.Demotion
+	arrivals    arrivals
 	// Until suspendedUntil, the racers take turns.
 	suspendedUntil time.Duration
 }
@@ -114,35 +116,29 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 	if p.isRacing() && rank == 0 && (p.yieldsToBetterRacer(parent) || p.defersSmallBlock(parent)) {
 		return nil, false
 	}
-	workSince, hasWork := p.forwarder.GetWork()
-	busyAt, idleAt := p.getProposalTimes(parent, rank, workSince)
+	_, hasWork := p.forwarder.GetWork()
+	busyAt, idleAt := p.getProposalTimes(parent, rank)
 	hasWork = hasWork || p.chain.AwaitsRosterChange(parent) || rank == 0 && (p.membership.HasNewRequest() || p.findResignation(parent) != nil)
 	isDue = hasWork && p.step.AwaitDeadline(busyAt) || p.step.AwaitDeadline(idleAt)
 	return parent, p.confirmTurn(parent, isDue)
 }
 
 // getProposalTimes returns when the node may extend parent if it has work, and if it has none.
-func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int, workSince time.Duration) (busyAt, idleAt time.Duration) {
-	interval, progressAt := p.peers.GetBlockInterval(), parent.ArrivedAt
-	if rank > 1 && p.haveBetterRanksFailed() {
-		rank = min(rank, len(p.peers.GetRoles().Backups)+1)
-		// Without load, suspicion is slow and few validators hold transfers. A proposer that receives nothing still sends empty blocks.
-		if parent.Block == nil || len(parent.Block.Transfers) == 0 {
-			rank, progressAt = min(rank, peers.StandbyCount+1), 0
-		}
-	}
+func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int) (busyAt, idleAt time.Duration) {
+	interval := p.peers.GetBlockInterval()
 	switch previous := parent.GetHeader().Successor; {
 	case p.peers.IsFenced(previous):
 		takeoverAt := p.getTakeoverTime(previous, rank)
 		return takeoverAt, takeoverAt
+	case rank > 0 && p.isTurnToStepIn():
+		return 0, parent.ArrivedAt + proposer.IdleInterval
 	case rank > 0:
-		delay := p.getSilenceTimeout() + proposer.GetBackupDelay(rank)
-		return max(progressAt+interval, p.blockedAt+interval, workSince) + delay, max(parent.ArrivedAt+proposer.IdleInterval, p.blockedAt) + delay
+		return never, never
 	case p.isRacing():
 		return p.getRacingTimes(parent)
 	case previous != 0 && previous != p.step.Self.ID:
 		// The proposer is suspected. After a stall it may only be among the last to be heard again.
-		dueAt := max(parent.ArrivedAt+interval/2, p.step.Now-p.peers.GetQuorumTime()+p.getProbeTimeout()) + p.getUnfitDelay()
+		dueAt := max(parent.ArrivedAt+interval/2, p.step.Now-p.peers.GetQuorumTime()+p.getDeliveryTimeout()) + p.getBackupDelay(0)
 		return dueAt, max(dueAt, parent.ArrivedAt+proposer.IdleInterval)
 	case parent != p.last:
 		interval /= 2 // The parent took about the rest to get here.
@@ -176,7 +172,7 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 		return
 	}
 	isIdle := len(block.Transfers)+len(block.Changes) == 0 && !p.chain.AwaitsRosterChange(parent) && p.findResignation(parent) == nil
-	if _, idleAt := p.getProposalTimes(parent, p.peers.GetRoles().Rank, 0); isIdle && !p.step.AwaitDeadline(idleAt) {
+	if _, idleAt := p.getProposalTimes(parent, p.peers.GetRoles().Rank); isIdle && !p.step.AwaitDeadline(idleAt) {
 		return
 	}
 	node := p.chain.HoldOwnBlock(result)

@@ -11,9 +11,6 @@ import (
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
-// An offer counts until the chain is offerLifetime blocks past the tip that it names.
-const offerLifetime = 3
-
 type offer struct {
 	from chain.ValidatorID
 	message.Offer
@@ -28,8 +25,13 @@ func (p *Proposer) ReceiveOffer(from chain.ValidatorID, received message.Offer) 
 	}
 }
 
+// countLifetimeBlocks returns how many blocks past the tip that it names an offer or a notice still counts.
+func (p *Proposer) countLifetimeBlocks() uint64 {
+	return max(3, uint64(p.step.Timing.OfferLifetime/p.peers.GetBlockInterval()))
+}
+
 func (p *Proposer) isCurrent(kept offer) bool {
-	return kept.TipHeight+offerLifetime > p.chain.GetTip().Height
+	return kept.TipHeight+p.countLifetimeBlocks() > p.chain.GetTip().Height
 }
 
 // findOffer returns the current offer of the first of candidates that has one and can propose at height.

@@ -25,9 +25,6 @@ const (
 	// IdleInterval is the time between empty blocks.
 	IdleInterval = time.Second
 
-	// backupStep is how much longer each backup waits than the one before. It exceeds the time for a
-	// block to reach everyone, so a backup that proposes silences those behind it.
-	backupStep = 150 * time.Millisecond
 	// maxBackups is the number of backups that Roles names.
 	maxBackups = 4
 	// The validators of a site of at most maxDirectSiteSize send to the proposer themselves. A larger
@@ -153,12 +150,12 @@ func (r *Roles) assignCollectors(members *roster.Roster, order []roster.Slot, lo
 	}
 }
 
-// GetBackupDelay returns how much longer than the first backup the validator of this rank waits.
-func GetBackupDelay(rank int) time.Duration {
+// CountBackupSteps returns how many times Timing.BackupStep the validator of this rank waits longer than the first backup.
+func CountBackupSteps(rank int) int {
 	if rank <= maxBackups {
-		return backupStep * time.Duration(rank-1)
+		return max(rank-1, 0)
 	}
-	return backupStep * time.Duration(2*bits.Len(uint(rank))-2)
+	return 2*bits.Len(uint(rank)) - 2
 }
 
 // rankSlots yields each position and its slot. The order is a pseudorandom start and stride, so

@@ -24,6 +24,16 @@ type Timing struct {
 
 	// The failure detector, in packages peers and propose.
 
+	// ProbeInterval is the least time between a backup's probes of the proposer. Each is also an offer to succeed
+	// it, and counts for the blocks of OfferLifetime.
+	ProbeInterval, OfferLifetime time.Duration
+	// MaxLateness is the accumulated time past its deadlines from which a proposer has failed.
+	MaxLateness time.Duration
+	// The deadlines for blocks allow for the delay that load causes, up to MaxLoadDelay. It halves in LoadHalfLife.
+	MaxLoadDelay, LoadHalfLife time.Duration
+	// BackupStep is how much longer each backup waits than the one before. It exceeds the time for a block to reach
+	// everyone, so a backup that proposes silences those behind it. One whose own link is in doubt adds UnfitDelay.
+	BackupStep, UnfitDelay time.Duration
 	// A demoted validator ranks last for DemotionTime. One that was only silent has probably been restarted.
 	DemotionTime, SilentDemotionTime time.Duration
 	// FenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
@@ -56,6 +66,10 @@ func DefaultTiming() Timing {
 		AckHalfLife:   2 * time.Second,
 		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
 
+		ProbeInterval: 100 * time.Millisecond, OfferLifetime: 300 * time.Millisecond,
+		MaxLateness:  200 * time.Millisecond,
+		MaxLoadDelay: time.Second, LoadHalfLife: 2 * time.Second,
+		BackupStep: 150 * time.Millisecond, UnfitDelay: time.Second,
 		DemotionTime: time.Minute, SilentDemotionTime: 10 * time.Second,
 		FenceTime: time.Second,
 

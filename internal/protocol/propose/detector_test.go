@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // backup is the last validator in rank, with the part that watches the proposer.
@@ -24,6 +25,8 @@ type backup struct {
 	rosterSize int
 	// isCutOff keeps other sites from answering its queries.
 	isCutOff bool
+	// owesBlocks lets the time since the tip count against the incumbent, which otherwise only its probes do.
+	owesBlocks bool
 }
 
 func newBackup(t *testing.T, rosterSize int) *backup {
@@ -46,12 +49,24 @@ func (b *backup) holdBlock(flags chain.BlockFlags) {
 	b.proposer.NoteChanges(new(b.Chain.TakeChanges()))
 }
 
+// verifyBlock gives the backup a block of the incumbent, which takes verifyTime to verify.
+func (b *backup) verifyBlock(verifyTime time.Duration) {
+	block := b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent}, chain.Transfer{})
+	b.Chain.HoldBlock(block, false)
+	b.Now += verifyTime
+	b.Chain.ConfirmVerified(block.ID, true)
+	b.Chain.Advance(b.Validator)
+}
+
 // runProbes reports whether the incumbent is demoted within duration. getNextHeight returns the height in
 // the acknowledgement of each probe, or 0 for none.
 func (b *backup) runProbes(duration time.Duration, getNextHeight func(index int) uint64) (isDemoted bool) {
 	for endAt, index := b.Now+duration, 0; b.Now < endAt && !isDemoted; _, isDemoted = b.Peers.FindDemotion(b.incumbent) {
 		b.PassTime(liveness.Interval, b.rosterSize)
 		b.Peers.NoteRoundTrip(50*time.Millisecond, b.isCutOff)
+		if !b.owesBlocks {
+			b.proposer.blockedAt = b.Now
+		}
 		b.proposer.watchProposer()
 		_, bodies := b.PopPackets(message.KindOffer)
 		for _, body := range bodies {
@@ -82,11 +97,11 @@ func TestProbesJudgeTheProposer(t *testing.T) {
 		"backlog and a demotion": {getNextHeight: loseAllProbes, prepare: func(b *backup) {
 			b.holdBlock(chain.FlagBacklog)
 			b.Peers.Demote(b.Self.ID, peers.Silent, 0)
-		}},
+		}, expectsDemotion: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBackup(t, 3)
-			if b.proposer.watch.incumbent = b.incumbent; test.prepare != nil {
+			if b.proposer.detector.incumbent = b.incumbent; test.prepare != nil {
 				test.prepare(b)
 			}
 			require.Equal(t, test.expectsDemotion, b.runProbes(1900*time.Millisecond, test.getNextHeight))
@@ -94,27 +109,42 @@ func TestProbesJudgeTheProposer(t *testing.T) {
 	}
 }
 
-func TestBusyProposerGetsLonger(t *testing.T) {
+// The incumbent acknowledges each probe, and its next block does not arrive.
+func TestDeliveryTimeoutFollowsTheMeasuredLoad(t *testing.T) {
 	for name, test := range map[string]struct {
-		flags           chain.BlockFlags
-		transferCount   int
+		verifyTime      time.Duration
 		expectsDemotion bool
 	}{
-		"small block": {0, 1, true}, "large block": {0, 2000, false}, "backlog": {chain.FlagBacklog, 1, false},
+		"idle core": {0, true}, "busy core": {200 * time.Millisecond, false},
 	} {
 		b := newBackup(t, 3)
 		b.proposer.watchProposer()
-		b.Chain.HoldBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Flags: test.flags}, buildTransfers(test.transferCount)...), false)
-		b.proposer.NoteChanges(new(b.Chain.TakeChanges()))
-		require.Equal(t, test.expectsDemotion, b.runProbes(700*time.Millisecond, loseAllProbes), name)
+		b.verifyBlock(test.verifyTime)
+		acknowledgeMissingBlock := func(int) uint64 { return 3 }
+		require.Equal(t, test.expectsDemotion, b.runProbes(700*time.Millisecond, acknowledgeMissingBlock), name)
+		require.True(t, b.runProbes(time.Second, acknowledgeMissingBlock), name)
 	}
+}
+
+func TestLoadDoesNotDelayTheDemotionOfASilentProposer(t *testing.T) {
+	b := newBackup(t, 3)
+	b.proposer.watchProposer()
+	b.verifyBlock(200 * time.Millisecond)
+	require.True(t, b.runProbes(600*time.Millisecond, loseAllProbes))
+}
+
+func TestOwnPauseDoesNotCountAsLateness(t *testing.T) {
+	b := newBackup(t, 3)
+	require.False(t, b.runProbes(liveness.Interval, loseAllProbes))
+	b.Now += 500 * time.Millisecond
+	require.False(t, b.runProbes(time.Second, func(int) uint64 { return 1 }))
 }
 
 // The proposer acknowledges every probe, and sends no block.
 func TestTakeoverFollowsItsNoticeByARoundTrip(t *testing.T) {
 	measureTakeover := func(isCutOff bool) (noticeAt, blockAt time.Duration) {
 		b := newBackup(t, 3)
-		b.isCutOff = isCutOff
+		b.isCutOff, b.owesBlocks = isCutOff, true
 		b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Successor: b.incumbent}))
 		for b.Counters.ProposedBlocks == 0 && b.Now < 10*time.Second {
 			b.runProbes(liveness.Interval, func(int) uint64 { return 2 })
@@ -129,7 +159,7 @@ func TestTakeoverFollowsItsNoticeByARoundTrip(t *testing.T) {
 	require.InDelta(t, 250*time.Millisecond, blockAt-noticeAt, float64(150*time.Millisecond))
 	cutOffNoticeAt, cutOffBlockAt := measureTakeover(true)
 	require.Zero(t, cutOffNoticeAt, "a backup that may be at fault demotes nobody")
-	require.InDelta(t, unfitDelay, cutOffBlockAt-noticeAt, float64(100*time.Millisecond))
+	require.InDelta(t, step.DefaultTiming().UnfitDelay+step.DefaultTiming().BackupStep, cutOffBlockAt-noticeAt, float64(100*time.Millisecond))
 }
 
 func TestLaterBackupProbesAfterAMissingAck(t *testing.T) {
@@ -165,7 +195,9 @@ func TestReleaseThatIsTooOldAccusesNoProposer(t *testing.T) {
 	b := newBackup(t, 6)
 	header := b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent}).Header
 	header.Rules = chain.Rules2 + 1
-	b.Chain.GetState().Schedule.InForce = header.Rules
+	state := b.Chain.GetState()
+	state.Schedule = new(*state.Schedule) // The initial one is shared.
+	state.Schedule.InForce = header.Rules
 	b.Chain.HoldBlock(chain.NewBlock(header, nil, nil), false)
 	b.Chain.Advance(b.Validator)
 	changes := b.Chain.TakeChanges()

@@ -1,0 +1,286 @@
+package propose
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/proposer"
+)
+
+// The failure detector has one variable, the proposer's lateness. It grows while any of three deadlines has
+// passed, and decays otherwise:
+//
+//   - the acknowledgement of a probe, which tests the proposer's core and its datagrams;
+//   - the arrival of the latest block as of that acknowledgement, which tests its streams;
+//   - the arrival of the next block.
+//
+// The proposer has failed once its lateness exceeds Timing.MaxLateness, which is about the cost of replacing it.
+// A proof of a fault, such as an invalid block or an omitted transfer, needs no lateness. journal/failure-detector.md
+// has the measurements.
+const (
+	// latenessDecay is the rate at which lateness decays, so a proposer may be late for a fifth of the time.
+	// The share of its own queries that the node loses is added.
+	latenessDecay = 0.25
+	// loadFactor is the ratio of a block's time from the proposer to here, to its time from here to its execution. Its
+	// proposer and each relay are about as busy as this node.
+	loadFactor = 4
+	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
+	maxOwnLossShare = 0.45
+	never           = time.Duration(math.MaxInt64)
+)
+
+// probe is an offer that has not yet shown its receiver to be healthy.
+type probe struct {
+	to     chain.ValidatorID
+	stamp  uint64
+	sentAt time.Duration
+	// nextHeight is that of the acknowledgement, or 0.
+	nextHeight uint64
+}
+
+// detector is what a validator knows about the proposer.
+type detector struct {
+	incumbent chain.ValidatorID
+	// heldHeight is that of the incumbent's latest block here, verified or not.
+	heldHeight uint64
+	// tip is the chain's as of updatedAt, and offeredTip that of the last offer.
+	tip, offeredTip chain.Hash
+	// probes went to the incumbent, the last at probedAt, and backupProbes to the backups. Both are oldest first.
+	probes, backupProbes      []probe
+	probedAt, backupsProbedAt time.Duration
+
+	lateness, updatedAt time.Duration
+	// loadDelay is the largest recent delay by which load has slowed this node's blocks, as of updatedAt.
+	loadDelay time.Duration
+}
+
+// NoteAck records an acknowledgement, which may be that of a probe.
+func (p *Proposer) NoteAck(ack message.Ack) {
+	d := &p.detector
+	isAcknowledged := func(sent probe) bool { return sent.stamp == ack.Stamp }
+	d.backupProbes = slices.DeleteFunc(d.backupProbes, isAcknowledged)
+	if index := slices.IndexFunc(d.probes, isAcknowledged); index >= 0 {
+		d.probes[index].nextHeight = ack.NextHeight
+	}
+}
+
+// updateDetector probes the proposer, and updates its lateness.
+func (p *Proposer) updateDetector() {
+	d, roles, tip, timing := &p.detector, p.peers.GetRoles(), p.chain.GetTip(), &p.step.Timing
+	// A node that was not running cannot tell when its inputs arrived.
+	elapsed := min(p.step.Now-d.updatedAt, timing.ProbeInterval/2)
+	p.updateLoadDelay()
+	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
+		d.incumbent, d.heldHeight, d.probes, d.lateness = incumbent, 0, nil, 0
+		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
+			p.blockedAt = p.step.Now // The new proposer gets its full time.
+		}
+	}
+	if d.updatedAt = p.step.Now; d.tip != tip.ID {
+		d.tip, d.lateness = tip.ID, min(d.lateness, p.getMaxLateness()) // The backups' turns begin again at each height.
+	}
+	if roles.Rank <= 0 || !p.gates.IsFit() || !p.peers.HasQuorum() {
+		d.probes, d.backupProbes, d.lateness = nil, nil, 0
+		return
+	}
+	p.probeProposer()
+	p.probeBackups()
+	deadline := min(p.getProbeDeadline(), p.getBlockDeadline())
+	if !p.step.AwaitDeadline(deadline) {
+		d.lateness = max(d.lateness-time.Duration((latenessDecay+p.peers.GetLossShare())*float64(elapsed)), 0)
+		return
+	}
+	d.lateness += min(elapsed, p.step.Now-deadline)
+	p.step.WakeAt(p.step.Now + timing.ProbeInterval/4)
+}
+
+// updateLoadDelay measures what load adds to a block's way through this node, which a sick proposer cannot stretch.
+func (p *Proposer) updateLoadDelay() {
+	d, tip, timing := &p.detector, p.chain.GetTip(), &p.step.Timing
+	d.loadDelay = time.Duration(float64(d.loadDelay) * math.Exp2(-float64(p.step.Now-d.updatedAt)/float64(timing.LoadHalfLife)))
+	switch {
+	case !p.peers.HasQuorum():
+		d.loadDelay = timing.MaxLoadDelay / 2 // A backlog will follow.
+	case tip.ID != d.tip && p.gates.IsFit():
+		d.loadDelay = min(max(d.loadDelay, loadFactor*p.chain.GetVerifyTime(tip)), timing.MaxLoadDelay)
+	}
+}
+
+// getDeliveryTimeout returns how long a block may take from the proposer to this node. It depends on neither
+// the block interval nor acknowledgements, which a sick proposer stretches.
+func (p *Proposer) getDeliveryTimeout() time.Duration {
+	return 2*p.peers.GetUsualRoundTrip() + p.step.Timing.TimeoutMargin + p.detector.loadDelay
+}
+
+// getAckTimeout returns how long the proposer's acknowledgement may take.
+func (p *Proposer) getAckTimeout() time.Duration {
+	return min(p.peers.GetAckTimeout(false), p.getDeliveryTimeout())
+}
+
+// getProbeDeadline returns the first time at which an open probe is overdue, or never.
+func (p *Proposer) getProbeDeadline() time.Duration {
+	deadline := never
+	for _, sent := range p.detector.probes {
+		deadline = min(deadline, p.getDeadlineOf(sent))
+	}
+	return deadline
+}
+
+func (p *Proposer) getDeadlineOf(sent probe) time.Duration {
+	if sent.nextHeight == 0 {
+		return sent.sentAt + p.getAckTimeout()
+	}
+	return sent.sentAt + p.getDeliveryTimeout()
+}
+
+// getBlockDueTime returns when the proposer should have proposed a child of the tip.
+func (p *Proposer) getBlockDueTime() time.Duration {
+	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
+	dueAt := max(tip.ArrivedAt+proposer.IdleInterval, p.blockedAt)
+	if workSince, hasWork := p.forwarder.GetWork(); hasWork || p.chain.AwaitsRosterChange(tip) {
+		progressAt := tip.ArrivedAt
+		if p.isIdleBehindFailedRanks() {
+			progressAt = 0 // A proposer that receives nothing still sends empty blocks.
+		}
+		dueAt = min(dueAt, max(progressAt+interval, p.blockedAt+interval, workSince))
+	}
+	return dueAt
+}
+
+// getBlockDeadline returns when a child of the tip is overdue, or never if one is being verified.
+func (p *Proposer) getBlockDeadline() time.Duration {
+	if p.chain.HasUncheckedChild(p.chain.GetTip()) {
+		return never
+	}
+	if p.peers.HasMissedAck(p.detector.incumbent) {
+		return p.getBlockDueTime() + p.getAckTimeout()
+	}
+	return p.getBlockDueTime() + p.getDeliveryTimeout()
+}
+
+// isWatching reports whether the node probes the proposer. The first backups do so always. Those may be sick
+// too, so the others join them while the proposer is in doubt.
+func (p *Proposer) isWatching() bool {
+	d, roles, tip := &p.detector, p.peers.GetRoles(), p.chain.GetTip()
+	if p.isRacing() || p.membership.GetMode() != membership.Running || p.peers.GetLossShare() > maxOwnLossShare {
+		return false
+	}
+	isBlockLate := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now > tip.ArrivedAt+p.peers.GetBlockInterval()+p.step.Timing.ProbeInterval/2
+	isInDoubt := isBlockLate || len(d.probes) > 0 || d.lateness > 0 || p.peers.HasMissedAck(d.incumbent)
+	return peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || isInDoubt && slices.ContainsFunc(roles.Backups, p.peers.IsSelf)
+}
+
+// probeProposer offers after a new block, and in each ProbeInterval while the proposer is in doubt.
+func (p *Proposer) probeProposer() {
+	d, tip := &p.detector, p.chain.GetTip()
+	d.probes = slices.DeleteFunc(d.probes, func(sent probe) bool {
+		hasSucceeded := sent.nextHeight != 0 && sent.nextHeight <= max(tip.Height, d.heldHeight)+1
+		return hasSucceeded || p.step.Now > p.getDeadlineOf(sent)+p.step.Timing.ProbeInterval // A failed probe counts for its interval.
+	})
+	if !p.isWatching() {
+		d.probes = nil
+	} else if (d.offeredTip != tip.ID || len(d.probes) > 0 || d.lateness > 0) && p.step.AwaitDeadline(d.probedAt+p.step.Timing.ProbeInterval) {
+		d.offeredTip, d.probedAt, d.probes = tip.ID, p.step.Now, append(d.probes, p.sendProbe(d.incumbent))
+	}
+}
+
+// probeBackups probes every backup while the node holds a transfer and no proposer acknowledges. So one timeout
+// shows which of them have failed too.
+func (p *Proposer) probeBackups() {
+	d, roles, timeout := &p.detector, p.peers.GetRoles(), p.peers.GetAckTimeout(false)
+	if len(d.backupProbes) > 0 && p.step.AwaitDeadline(d.backupsProbedAt+timeout) {
+		for _, sent := range d.backupProbes {
+			p.peers.NoteMissingAck(sent.to)
+		}
+		d.backupProbes = nil
+	}
+	if _, hasWork := p.forwarder.GetWork(); !hasWork || !p.haveMissedAcks(roles.Proposers) || p.step.Now < d.backupsProbedAt+2*timeout {
+		return
+	}
+	d.backupsProbedAt = p.step.Now
+	for _, slot := range roles.Backups {
+		if !p.peers.IsSelf(slot) {
+			d.backupProbes = append(d.backupProbes, p.sendProbe(p.peers.GetID(slot)))
+		}
+	}
+	p.step.WakeAt(p.step.Now + timeout)
+}
+
+func (p *Proposer) sendProbe(to chain.ValidatorID) probe {
+	sent := probe{to: to, stamp: p.step.NewStamp(), sentAt: p.step.Now}
+	p.step.SendPacket(to, message.KindOffer, message.Offer{Stamp: sent.stamp, Process: p.step.Process, TipHeight: p.chain.GetTip().Height}.AppendEncoded)
+	return sent
+}
+
+func (p *Proposer) haveMissedAcks(slots []roster.Slot) bool {
+	return !slices.ContainsFunc(slots, func(slot roster.Slot) bool { return !p.peers.HasMissedAck(p.peers.GetID(slot)) })
+}
+
+// haveBetterRanksFailed reports whether the proposer and every backup that precedes this node have missed an acknowledgement.
+// The validators behind the backups get no transfers, so none of them would step in sooner.
+func (p *Proposer) haveBetterRanksFailed() bool {
+	roles := p.peers.GetRoles()
+	return p.peers.HasMissedAck(p.detector.incumbent) && p.haveMissedAcks(roles.Backups[:min(max(roles.Rank-1, 0), len(roles.Backups))])
+}
+
+// isIdleBehindFailedRanks is haveBetterRanksFailed without load, when suspicion is slow and few validators hold transfers.
+func (p *Proposer) isIdleBehindFailedRanks() bool {
+	tip := p.chain.GetTip()
+	return p.peers.GetRoles().Rank > 1 && (tip.Block == nil || len(tip.Block.Transfers) == 0) && p.haveBetterRanksFailed()
+}
+
+// getEffectiveRank returns the node's rank without the validators that need not be waited for.
+func (p *Proposer) getEffectiveRank() int {
+	roles := p.peers.GetRoles()
+	switch {
+	case p.isIdleBehindFailedRanks():
+		return min(roles.Rank, peers.StandbyCount+1)
+	case p.haveBetterRanksFailed():
+		return min(roles.Rank, len(roles.Backups)+1)
+	}
+	return roles.Rank
+}
+
+// getMaxLateness is lower in a race, where a backup's block needs no fence and costs no further ballot.
+func (p *Proposer) getMaxLateness() time.Duration {
+	if p.isRacing() {
+		return p.step.Timing.MaxLateness / 4
+	}
+	return p.step.Timing.MaxLateness
+}
+
+// hasProposerFailed reports whether a node that probes the proposer should demote it. If peers hold the next
+// block, the relay may be at fault, so the fetch gets its time.
+func (p *Proposer) hasProposerFailed() bool {
+	return p.detector.lateness > p.getMaxLateness() && p.isWatching() && p.isConnected() && !p.fetcher.ExpectsBlock(p.chain.GetTip().Height+1)
+}
+
+// isTurnToStepIn reports whether the next block is so late that the backups before this node have failed too.
+func (p *Proposer) isTurnToStepIn() bool {
+	return p.step.Now >= p.getBlockDeadline() && p.detector.lateness > p.getMaxLateness()+p.getBackupDelay(p.getEffectiveRank())
+}
+
+// getBackupDelay returns how much longer than the first backup this node waits at rank. If its own link or core
+// is in doubt, it waits until it knows whether it has a quorum.
+func (p *Proposer) getBackupDelay(rank int) time.Duration {
+	delay := time.Duration(proposer.CountBackupSteps(rank)) * p.step.Timing.BackupStep
+	if !p.isConnected() || !p.fetcher.CanRelay() {
+		delay += p.step.Timing.UnfitDelay
+	}
+	return delay
+}
+
+// isConnected reports whether the node's peers have lately answered it: since the tip's child was due, if that is late.
+func (p *Proposer) isConnected() bool {
+	since := p.step.Now - 2*(p.getDeliveryTimeout()+p.step.Timing.ProbeInterval)
+	if dueAt := p.chain.GetTip().ArrivedAt + proposer.BlockInterval; dueAt+p.step.Timing.ProbeInterval <= p.step.Now {
+		since = max(since, dueAt)
+	}
+	return p.peers.GetLossShare() <= maxOwnLossShare && p.peers.IsConnected(since)
+}
