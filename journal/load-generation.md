@@ -119,3 +119,24 @@ the minor unit.
 
 A unit test found a panic on a row of over 1 MiB, where the error asked the CSV reader for the position of a field that it had not
 parsed. 25 s of fuzzing for each of the six targets found nothing more.
+
+## Rates of 100,000 a second and more
+
+**Problem.** Measuring 150,000 transfers/s needs a generator with room above that. `BenchmarkRun` at 100,000/s, on eight cores of a Xeon that it shares with four API servers, showed these costs.
+Only the tracker is confined to one goroutine, so its 4 µs, plus about 2 µs for the results file, were the ceiling.
+
+| Part | Before, µs a transfer | After | Change |
+| --- | --- | --- | --- |
+| Signing, with Zipf senders | 21.7 | The same | None. It runs on all cores |
+| The tracker | 4.0 | 2.1 | A generated load needs no table of nonces in flight. The results file is formatted on another goroutine |
+| Reading an answer | 6.8 | 3.8 | JSON v2 instead of `encoding/json` |
+| Writing an answer, at the node | 2.8 | 0.9 | Acceptances are appended without reflection, and all lines go in one write |
+
+Each figure is one profile. The run's send lag p99 fell from 29 to 10 ms.
+
+**Not built: a vector signer.** The verifier's eight-lane field arithmetic could multiply the base point in about 2.5 µs by estimate, with 8-bit windows. But those table reads depend on the secret nonce, and constant-time reads
+give back much of the gain. At 22 µs, 200,000/s needs four and a half cores, which an operator's machine has.
+
+**Shapes.** A row is due when the integral of the rate reaches its index, which has a closed form on a ramp. So a schedule sends exactly its integral, and a constant rate keeps its earlier times.
+
+**The search of `benchmark`.** A probe of 5 s passes 16% above the capacity, since the queue then grows by only 0.8 s. So the best rate is repeated for 15 s, which leaves at most 5%.

@@ -176,7 +176,8 @@ class Network:
         is_passed = replay.returncode == 0
         if not self.arguments.no_audit:
             audit = self.run_command("audit", "--results", str(results_path))
-            print("  audit:", audit.stdout.strip().splitlines()[-1] if audit.returncode == 0 else audit.stdout + audit.stderr)
+            failures = [line for line in audit.stdout.splitlines() if line.startswith("audit") or line[3:].startswith("fail")]
+            print(" ", "\n  ".join(failures) or audit.stderr)
             is_passed = is_passed and audit.returncode == 0
         return Cost(summary["accepted_per_second"] * (1 + summary["rejected"] / max(1, summary["accepted"])), statistics.median(shares), shares[-1]), is_passed
 
