@@ -19,68 +19,126 @@ import (
 // Both results are nil if no valid child exists: parent is on an abandoned branch, this release
 // cannot run the child's rules, or the header starts an epoch without survivors.
 func (s *State) Build(parent *Result, header chain.Header, changes []chain.RosterChange, candidates []chain.Transfer) (*chain.Block, *Result) {
+	block, result, _ := s.BuildFromBatches(parent, header, changes, nil, candidates)
+	return block, result
+}
+
+// BuildFromBatches is Build for batches, whose transfers it tries in their own order, followed by candidates. A transfer of a
+// batch that is outside its nonce window is tried again with those. waiting lists the ones whose nonces remain unused.
+func (s *State) BuildFromBatches(parent *Result, header chain.Header, changes []chain.RosterChange, batches []chain.Batch, candidates []chain.Transfer) (_ *chain.Block, _ *Result, waiting []chain.Transfer) {
 	base, err := s.resolveTip(parent)
 	if err != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	header.Rules, header.Height, header.Parent, header.Epoch = base.schedule.InForce, base.height+1, base.id, max(header.Epoch, base.epoch)
 	header.Format = max(s.buildFormat, base.format)
 	rules, err := s.checkHeader(&base, &header)
 	if err != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	result, applied, err := s.applyChanges(&base, &header, changes)
 	if err != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
-	capacity := min(len(candidates), s.genesis.Parameters.BlockTransfers)
+	capacity := len(candidates)
+	for _, batch := range batches {
+		capacity += len(batch.Transfers)
+	}
+	capacity = min(capacity, s.genesis.Parameters.BlockTransfers)
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
-	transfers := make([]chain.Transfer, 0, capacity)
-	result.Outcomes = make([]chain.Outcome, 0, capacity)
+	b := builder{overlay: result.overlay, transfers: make([]chain.Transfer, 0, capacity), outcomes: make([]chain.Outcome, 0, capacity)}
 	isInvalid := func(candidate chain.Transfer) bool {
-		return header.Format < candidate.GetMinFormat() || s.CheckAccounts([]chain.Transfer{candidate}) != nil
+		return header.Format < candidate.GetMinFormat() || int(max(candidate.From, candidate.To)) >= s.genesis.AccountCount
 	}
-	if slices.ContainsFunc(candidates, isInvalid) {
-		candidates = slices.DeleteFunc(slices.Clone(candidates), isInvalid)
+	candidates = slices.Clip(candidates)
+	for _, batch := range batches {
+		if header.Format == chain.Format0 || len(b.transfers)+len(batch.Transfers) > capacity || slices.ContainsFunc(batch.Transfers, isInvalid) {
+			candidates = append(candidates, batch.Transfers...)
+		} else {
+			waiting = b.addBatch(batch, waiting)
+		}
 	}
-	result.overlay.Prefetch(candidates)
+	b.addCandidates(slices.DeleteFunc(slices.Concat(waiting, candidates), isInvalid))
+	waiting = slices.DeleteFunc(waiting, func(transfer chain.Transfer) bool {
+		return b.overlay.GetNonceState(transfer.NonceKey()) == ledger.NonceUsed
+	})
+	result.Outcomes = b.outcomes
+	result.seal(&base, &header, chain.Hash{})
+	header.Digest, header.OutcomesHash = result.Digest, chain.HashOutcomes(result.Outcomes)
+	s.setResultBlock(result, chain.NewBlock(header, applied, b.transfers, b.parts.List()...))
+	return result.Block, result, waiting
+}
+
+// builder executes the transfers of a new block. The capacity of transfers is the block's limit.
+type builder struct {
+	overlay   *ledger.Overlay
+	transfers []chain.Transfer
+	outcomes  []chain.Outcome
+	parts     chain.PartList
+}
+
+// tryTransfer adds transfer if its nonce is unused, and returns the state that the nonce had.
+func (b *builder) tryTransfer(transfer *chain.Transfer) ledger.NonceState {
+	state := b.overlay.GetNonceState(transfer.NonceKey())
+	if state == ledger.NonceUnused {
+		b.transfers, b.outcomes = append(b.transfers, *transfer), append(b.outcomes, b.overlay.Apply(transfer.Payment))
+	}
+	return state
+}
+
+// addBatch adds the transfers of batch that can use their nonces, and appends those outside their window to waiting.
+func (b *builder) addBatch(batch chain.Batch, waiting []chain.Transfer) []chain.Transfer {
+	b.overlay.Prefetch(batch.Transfers)
+	var skippedIndexes []int
+	for index := range batch.Transfers {
+		state := b.tryTransfer(&batch.Transfers[index])
+		if state != ledger.NonceUnused {
+			skippedIndexes = append(skippedIndexes, index)
+		}
+		if state == ledger.NonceWaiting {
+			waiting = append(waiting, batch.Transfers[index])
+		}
+	}
+	if 2*len(skippedIndexes) > len(batch.Transfers) {
+		batch.Verdicts = nil // The block would have to carry the skipped transfers for them.
+	}
+	b.parts.Add(batch, skippedIndexes)
+	return waiting
+}
+
+func (b *builder) addCandidates(candidates []chain.Transfer) {
+	b.overlay.Prefetch(candidates)
 	waiting := map[chain.NonceKey]*chain.Transfer{}
 	for _, index := range orderByNonce(candidates) {
-		for candidate := &candidates[index]; candidate != nil && len(transfers) < capacity; {
+		for candidate := &candidates[index]; candidate != nil && len(b.transfers) < cap(b.transfers); {
 			key := candidate.NonceKey()
-			if state := result.overlay.GetNonceState(key); state != ledger.NonceUnused {
+			if state := b.tryTransfer(candidate); state != ledger.NonceUnused {
 				if state == ledger.NonceWaiting && waiting[key] == nil {
 					waiting[key] = candidate
 				}
 				break
 			}
-			transfers, result.Outcomes = append(transfers, *candidate), append(result.Outcomes, result.overlay.Apply(candidate.Payment))
 			candidate = waiting[chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1}]
 		}
 	}
-	result.seal(&base, &header, chain.Hash{})
-	header.Digest, header.OutcomesHash = result.Digest, chain.HashOutcomes(result.Outcomes)
-	s.setResultBlock(result, chain.NewBlock(header, applied, transfers))
-	return result.Block, result
 }
 
 // orderByNonce returns a permutation of the indexes of transfers. Each account keeps the positions
 // that its transfers have, and fills them in nonce order. Of equal nonces, the earlier comes first.
 func orderByNonce(transfers []chain.Transfer) []int32 {
-	positions := make([]int32, len(transfers))
-	for i := range positions {
-		positions[i] = int32(i)
+	keys, order := make([]uint64, len(transfers)), make([]int32, len(transfers))
+	for index := range keys {
+		keys[index] = uint64(transfers[index].From)<<32 | uint64(index)
 	}
-	slices.SortFunc(positions, func(a, b int32) int {
-		return cmp.Or(cmp.Compare(transfers[a].From, transfers[b].From), cmp.Compare(a, b))
-	})
-	sorted := slices.Clone(positions)
-	slices.SortStableFunc(sorted, func(a, b int32) int {
-		return cmp.Or(cmp.Compare(transfers[a].From, transfers[b].From), cmp.Compare(transfers[a].Nonce, transfers[b].Nonce))
-	})
-	order := make([]int32, len(transfers))
-	for i, position := range positions {
-		order[position] = sorted[i]
+	slices.Sort(keys)
+	for group := []int32(nil); len(keys) > 0; keys, group = keys[len(group):], group[:0] {
+		for len(group) < len(keys) && keys[len(group)]>>32 == keys[0]>>32 {
+			group = append(group, int32(keys[len(group)]))
+		}
+		slices.SortFunc(group, func(a, b int32) int { return cmp.Or(cmp.Compare(transfers[a].Nonce, transfers[b].Nonce), int(a-b)) })
+		for position, index := range group {
+			order[int32(keys[position])] = index
+		}
 	}
 	return order
 }

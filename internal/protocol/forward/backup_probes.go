@@ -25,7 +25,7 @@ func (f *Forwarder) followDetours(acknowledged packet) {
 	}
 	f.detoured = slices.DeleteFunc(f.detoured, func(entry *mempool.Entry) bool { return !entry.IsTaken() || entry.Route.To == f.proposers[0] })
 	if acknowledged.to == f.proposers[0] {
-		f.sendWindowOfCopies(&f.pool, f.detoured, f.proposers)
+		f.sendWindowOfCopies(f.detoured, f.proposers)
 		f.detoured = nil
 	} else if len(f.detoured) < minWindow*message.TransfersPerDatagram {
 		f.detoured = append(f.detoured, acknowledged.entries...)

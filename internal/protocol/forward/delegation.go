@@ -135,7 +135,7 @@ func (f *Forwarder) delegateWaiting() {
 		return
 	}
 	now := f.step.Now
-	d.nextSendAt = now + collectorInterval
+	d.nextSendAt = now + f.step.Timing.CollectorInterval
 	f.step.WakeAt(d.nextSendAt)
 	d.unacked = slices.DeleteFunc(d.unacked, func(sent delegatedBatch) bool { return now >= max(sent.deadline, sent.sentAt+d.timeout) })
 	slots := f.peers.DrawStratified(1)
@@ -163,7 +163,7 @@ func (f *Forwarder) delegateWaiting() {
 	// The order is random, so that an account for which no peer has room does not block the others.
 	f.step.Random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	entries = entries[:min(len(entries), message.TransfersPerMessage)]
-	batch := f.buildBatch(&f.pending, entries, f.step.NewStamp())
+	batch := f.buildBatch(entries, f.step.NewStamp())
 	batch.IsDelegated = true
 	deadline := now + redelegationDelay + delegationRoundTrips*f.peers.GetAnswerTimeout()
 	d.unacked = append(d.unacked, delegatedBatch{packet{to: receiver, stamp: batch.Stamp, deadline: deadline, entries: entries}, now})

@@ -40,7 +40,8 @@ type Forwarder struct {
 	activeRuns    activeRuns
 	displacement  displacement
 	inbox         inbox
-	stream        stream
+	batches       batchQueue
+	streams       streamList
 	delegation    delegation
 
 	datagramLimits datagramLimits
@@ -69,7 +70,8 @@ type Forwarder struct {
 // New returns a Forwarder without transfers.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forwarder {
 	return &Forwarder{
-		step: context, chain: blocks, peers: view, datagramLimits: datagramLimits{},
+		batches: batchQueue{limits: [classCount]int{recentClass: context.Parameters.BlockTransfers}},
+		step:    context, chain: blocks, peers: view, datagramLimits: datagramLimits{},
 		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled)},
 	}
 }
@@ -103,7 +105,7 @@ func (f *Forwarder) IsPending(payment chain.Payment) bool { return f.pending.Con
 func (f *Forwarder) CountPending() int { return f.pending.Len() }
 
 // CountPooled returns the number of transfers that the node holds for the proposer.
-func (f *Forwarder) CountPooled() int { return f.pool.Len() }
+func (f *Forwarder) CountPooled() int { return f.pool.Len() + f.batches.countReady() }
 
 // GetLastRefusalAt returns when Submit last returned ErrPoolFull, or 0.
 func (f *Forwarder) GetLastRefusalAt() time.Duration { return f.lastRefusalAt }
@@ -133,11 +135,15 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	}
 	for _, node := range changes.Committed {
 		f.settleTransfers(node.Result.ExecutedBlock)
+		f.batches.commitBatches(node)
 		f.admission.countedAt = 0
 	}
 	if changes.HasNewTip || changes.IsReorganized {
 		f.pool.nextCheckAt = 0
 		f.noteActiveRuns(f.chain.GetTip())
+	}
+	if (changes.HasNewTip || changes.IsReorganized || len(changes.Committed) > 0) && f.isProposer() {
+		f.refreshBatches(f.chain.GetTip())
 	}
 	if changes.IsReorganized {
 		f.pending.checkAtOnce()
@@ -189,12 +195,14 @@ func (f *Forwarder) expireTransfers(key chain.NonceKey) {
 // Step sends what is due.
 func (f *Forwarder) Step() {
 	f.followProposers()
+	f.followOwnRole()
 	for _, l := range [...]*link{&f.pending, &f.pool} {
 		f.expirePackets(l)
 		f.checkEntries(l)
 	}
 	f.sendPending()
-	f.sendPooled()
+	f.prepareStreams()
+	f.sendPooled(false)
 	f.pending.resetIfIdle(f.step.Now)
 	f.pool.resetIfIdle(f.step.Now)
 	f.delegateWaiting()

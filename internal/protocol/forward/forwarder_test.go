@@ -84,5 +84,5 @@ func TestPeersInvalidTransferEntersNoBlock(t *testing.T) {
 	require.False(t, isReady)
 	forwarder.ConfirmTransfers([]int{0})
 	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
-	require.Equal(t, []chain.Transfer{valid}, selection.Transfers)
+	require.Equal(t, []chain.Transfer{valid}, selection.Loose)
 }

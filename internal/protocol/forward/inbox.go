@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,6 @@ import (
 )
 
 const (
-	// collectorInterval is the least time between a collector's batches, unless one reaches minBatchSize.
-	collectorInterval = 25 * time.Millisecond
 	// A proposer verifies minBatchSize to maxBatchSize transfers at a time, and the rest just before its block.
 	minBatchSize, maxBatchSize = 192, 4096
 	// maxInboxSize caps the unverified transfers of each class. Past it, they are refused.
@@ -24,9 +23,9 @@ const (
 // arrival is an unverified transfer, and how it came.
 type arrival struct {
 	chain.Transfer
-	bornAt                  time.Duration
-	omittedBy               chain.ValidatorID
-	isFirstHop, isDelegated bool
+	bornAt      time.Duration
+	omittedBy   chain.ValidatorID
+	isDelegated bool
 	// notice, unless it is nil, carries the transfer as its evidence.
 	notice *chain.Header
 }
@@ -50,22 +49,46 @@ type seal struct {
 	flags chain.BlockFlags
 }
 
-func (b *inbox) countWaiting() int { return len(b.recent) + len(b.overdue) }
+func (b *inbox) countTransfers() int { return len(b.recent) + len(b.overdue) + len(b.verifying) }
+
+// countUnflushed returns the number of transfers that the node needs verified, and has not yet given to the driver.
+func (f *Forwarder) countUnflushed() int {
+	count := len(f.inbox.recent) + len(f.inbox.overdue)
+	if f.isProposer() {
+		count += f.batches.countUnverified()
+	}
+	return count
+}
+
+func (f *Forwarder) isVerifying() bool {
+	return len(f.inbox.verifying)+len(f.batches.verifying.batches) > 0
+}
 
 // CountUnverified returns the number of transfers from peers whose signatures are not yet checked.
-func (f *Forwarder) CountUnverified() int { return f.inbox.countWaiting() + len(f.inbox.verifying) }
+func (f *Forwarder) CountUnverified() int {
+	return f.countUnflushed() + len(f.inbox.verifying) + f.batches.verifying.transferCount
+}
 
-// takeBatch moves up to maxBatchSize recent transfers to verifying, and fills up to size with overdue ones.
-func (b *inbox) takeBatch(size int) (transfers []chain.Transfer) {
-	recentCount := min(len(b.recent), maxBatchSize)
-	overdueCount := min(len(b.overdue), max(size-recentCount, 0))
-	b.verifying = slices.Concat(b.recent[:recentCount], b.overdue[:overdueCount])
-	b.recent, b.overdue = b.recent[recentCount:], b.overdue[overdueCount:]
-	transfers = make([]chain.Transfer, len(b.verifying))
-	for i := range transfers {
-		transfers[i] = b.verifying[i].Transfer
+// flushInbox gives the driver about maxBatchSize recent transfers at most, and fills up to size with overdue ones.
+// Whole batches come first in Output.VerifyTransfers.
+func (f *Forwarder) flushInbox(size int) {
+	box, q := &f.inbox, &f.batches
+	recentCount := min(len(box.recent), maxBatchSize)
+	if f.isProposer() {
+		q.unverified[recentClass].moveTo(&q.verifying, maxBatchSize, math.MaxInt)
+		q.unverified[overdueClass].moveTo(&q.verifying, size-recentCount, math.MaxInt)
 	}
-	return transfers
+	overdueCount := min(len(box.overdue), max(size-recentCount-q.verifying.transferCount, 0))
+	box.verifying = slices.Concat(box.recent[:recentCount], box.overdue[:overdueCount])
+	box.recent, box.overdue = box.recent[recentCount:], box.overdue[overdueCount:]
+	transfers := make([]chain.Transfer, 0, q.verifying.transferCount+len(box.verifying))
+	for _, batch := range q.verifying.batches {
+		transfers = append(transfers, batch.Transfers...)
+	}
+	for i := range box.verifying {
+		transfers = append(transfers, box.verifying[i].Transfer)
+	}
+	f.step.Output.VerifyTransfers = transfers
 }
 
 func getLeftoverFlags(hasRecent, hasOverdue bool) chain.BlockFlags {
@@ -80,19 +103,44 @@ func getLeftoverFlags(hasRecent, hasOverdue bool) chain.BlockFlags {
 
 // ReceiveTransfers takes a peer's packet, whose accounts the caller has checked.
 func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Transfers) {
-	if ack := f.admitTransfers(batch); ack.Stamp != 0 {
+	var ack message.Ack
+	switch isBatch := batch.IsBatch && len(batch.Transfers) > 0; {
+	case isBatch && f.isProposer():
+		if ack = f.newAck(batch); !f.admitBatch(batch, false) {
+			for index := range batch.Transfers {
+				ack.Refused = append(ack.Refused, uint16(index))
+			}
+		}
+	case isBatch && batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil:
+		ack = f.newAck(batch)
+		f.sendCopies(*batch, f.proposers, 0)
+	default:
+		ack = f.admitTransfers(batch, false)
+	}
+	if f.isProposer() {
+		ack.RecentRoom, ack.OverdueRoom = encodeRoom(f.batches.getRoom(recentClass)), encodeRoom(f.batches.getRoom(overdueClass))
+	}
+	if ack.Stamp != 0 {
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)
 	}
 }
 
-func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
-	box, ack := &f.inbox, message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
-	if box.seal.isSet && ack.NextHeight != 0 {
+func encodeRoom(room int) uint16 { return uint16(min(max(room, 1), math.MaxUint16)) }
+
+func (f *Forwarder) newAck(batch *message.Transfers) message.Ack {
+	ack := message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
+	if f.inbox.seal.isSet && ack.NextHeight != 0 {
 		ack.NextHeight++
 	}
+	return ack
+}
+
+// admitTransfers takes transfers for the pool one by one. Those of the node's own clients are verified already.
+func (f *Forwarder) admitTransfers(batch *message.Transfers, isVerified bool) message.Ack {
+	box, ack := &f.inbox, f.newAck(batch)
 	for i := range batch.Transfers {
 		transfer, isRecent, class := &batch.Transfers[i], batch.Ages[i] < mempool.OverdueAge, &box.overdue
-		unverifiedCount := f.CountUnverified()
+		unverifiedCount := box.countTransfers()
 		if isRecent {
 			class = &box.recent
 		}
@@ -110,8 +158,10 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 			!isRecent && f.isProposer() && f.isBacklogFull(),
 			!f.admitToPool(transfer.NonceKey(), f.pool.Len()+unverifiedCount):
 			ack.Refused = append(ack.Refused, uint16(i))
+		case isVerified:
+			f.addToPool(&arrival{Transfer: *transfer, bornAt: f.step.Now - batch.Ages[i]})
 		default:
-			*class = append(*class, arrival{*transfer, f.step.Now - batch.Ages[i], batch.OmittedBy, batch.IsFirstHop, false, nil})
+			*class = append(*class, arrival{Transfer: *transfer, bornAt: f.step.Now - batch.Ages[i], omittedBy: batch.OmittedBy})
 		}
 	}
 	return ack
@@ -119,68 +169,65 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers) message.Ack {
 
 // isBacklogFull reports whether the node holds maxProposerBacklog transfers that do not await earlier nonces.
 func (f *Forwarder) isBacklogFull() bool {
-	count := f.pool.Len() + f.CountUnverified()
+	count := f.pool.Len() + f.inbox.countTransfers()
 	return count >= maxProposerBacklog && count-f.countWaiting(&f.pool).total >= maxProposerBacklog
 }
 
 func (f *Forwarder) requestVerification() {
-	box := &f.inbox
-	if box.countWaiting() == 0 || len(box.verifying) > 0 {
+	box, q, count := &f.inbox, &f.batches, f.countUnflushed()
+	if count == 0 || f.isVerifying() {
+		box.seal.needsBatch = box.seal.needsBatch && count > 0
 		return
 	}
 	if box.seal.needsBatch {
-		f.step.Output.VerifyTransfers = box.takeBatch(minBatchSize)
-		box.seal = seal{isSet: true, awaitsBatch: true, flags: getLeftoverFlags(len(box.recent) > 0, len(box.overdue) > 0)}
+		f.flushInbox(minBatchSize)
+		hasRecent, hasOverdue := len(box.recent)+len(q.unverified[recentClass].batches) > 0, len(box.overdue)+len(q.unverified[overdueClass].batches) > 0
+		box.seal = seal{isSet: true, awaitsBatch: true, flags: getLeftoverFlags(hasRecent, hasOverdue)}
 		return
 	}
-	isCollector := !f.isProposer() || len(f.proposers) > 1 && slices.ContainsFunc(box.recent, func(a arrival) bool { return a.isFirstHop })
+	isCollector := !f.isSoleProposer() && len(box.recent)+len(box.overdue) > 0
 	hasNotice := len(box.recent) > 0 && box.recent[0].notice != nil
-	if hasNotice || box.countWaiting() >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+collectorInterval) {
-		f.step.Output.VerifyTransfers, box.flushedAt = box.takeBatch(maxBatchSize), f.step.Now
+	if hasNotice || count >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+f.step.Timing.CollectorInterval) {
+		f.flushInbox(maxBatchSize)
+		box.flushedAt = f.step.Now
 	}
 }
 
 // ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
 // Output.VerifyTransfers. It returns the notices whose evidence is valid.
 func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Header) {
-	box, now := &f.inbox, f.step.Now
+	box, offset := &f.inbox, f.batches.verifying.transferCount
 	f.step.Counters.InvalidTransfers += uint64(len(invalidIndexes))
-	var firstHops []*mempool.Entry
-	for index, arrived := range box.verifying {
-		transfer := &box.verifying[index].Transfer
+	f.confirmBatches(invalidIndexes)
+	for index := range box.verifying {
+		arrived := &box.verifying[index]
 		if arrived.isDelegated {
 			f.delegation.unverifiedCount--
 		}
-		switch _, isInvalid := slices.BinarySearch(invalidIndexes, index); {
+		switch _, isInvalid := slices.BinarySearch(invalidIndexes, offset+index); {
 		case isInvalid:
-			continue
 		case arrived.notice != nil:
 			notices = append(notices, arrived.notice)
-			continue
 		case arrived.isDelegated:
-			f.AdoptPending(&PendingTransfer{Transfer: *transfer, Age: now - arrived.bornAt, IsAdopted: true})
-			continue
-		case f.updateSignature(&f.pool, transfer) || f.isSettled(transfer.NonceKey()):
-			continue
+			f.AdoptPending(&PendingTransfer{Transfer: arrived.Transfer, Age: f.step.Now - arrived.bornAt, IsAdopted: true})
+		case !f.isSettled(arrived.NonceKey()):
+			f.addToPool(arrived)
+			f.pool.nextSendAt = 0 // They have waited for their batch already.
 		}
-		if entry := f.pool.Add(now, transfer, arrived.bornAt); arrived.isFirstHop && f.isProposer() && len(f.proposers) > 1 {
-			firstHops = append(firstHops, entry)
-		}
-		if arrived.omittedBy != 0 {
-			f.noteOmission(transfer, arrived.omittedBy)
-		}
-		if !f.hasWork && f.getNonceState(f.chain.GetTip(), transfer.NonceKey()) == ledger.NonceUnused {
-			f.hasWork, f.workSince = true, now
-		}
-	}
-	// A racer's own blocks may all lose, so the others get what it has collected.
-	batchSize := message.MinTransfersPerDatagram
-	if f.chain.GetTip().GetHeader().Flags.Has(chain.FlagBacklog) {
-		batchSize = message.TransfersPerMessage
-	}
-	for entries := range slices.Chunk(firstHops, batchSize) {
-		f.sendCopies(f.buildBatch(&f.pool, entries, 0), f.proposers, 0)
 	}
 	box.verifying, box.seal.awaitsBatch = nil, false
 	return notices
+}
+
+// addToPool adds a verified transfer, for which the pool has room.
+func (f *Forwarder) addToPool(arrived *arrival) {
+	if f.updateSignature(&f.pool, &arrived.Transfer) {
+		return
+	}
+	if f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt); arrived.omittedBy != 0 {
+		f.noteOmission(&arrived.Transfer, arrived.omittedBy)
+	}
+	if !f.hasWork && f.getNonceState(f.chain.GetTip(), arrived.NonceKey()) == ledger.NonceUnused {
+		f.hasWork, f.workSince = true, f.step.Now
+	}
 }

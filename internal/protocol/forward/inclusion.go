@@ -112,7 +112,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:
-			if len(f.proposers) == 1 { // A racer's promise holds for whichever of its later blocks wins.
+			if isPromised && len(f.proposers) == 1 { // A racer's promise holds for whichever of its later blocks wins.
 				route.PromisedHeight = 0
 			}
 			l.scheduleCheck(entry, route.CheckAt)
@@ -125,7 +125,7 @@ func (f *Forwarder) checkEntries(l *link) {
 	f.reportOmission(omitted, tip.GetHeader().Proposer)
 	f.resendLate(l, late)
 	if l.nextCheckAt != never {
-		l.nextCheckAt = max(l.nextCheckAt, now+max(collectorInterval, time.Duration(l.Len())*checkIntervalPerEntry))
+		l.nextCheckAt = max(l.nextCheckAt, now+max(f.step.Timing.CollectorInterval, time.Duration(l.Len())*checkIntervalPerEntry))
 		f.step.WakeAt(l.nextCheckAt)
 	}
 }
@@ -144,7 +144,7 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 			copied = append(copied, f.peers.GetID(backups[(index+peers.StandbyCount*late[0].Route.ResendCount)%len(backups)]))
 		}
 	}
-	f.sendWindowOfCopies(l, late, copied)
+	f.sendWindowOfCopies(late, copied)
 	for _, entry := range late {
 		if l == &f.pending && entry.Route.To != f.step.Self.ID {
 			f.peers.Avoid(entry.Route.To)
@@ -156,10 +156,11 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 }
 
 // requeuePool makes every pooled transfer wait that a child of parent could hold, perhaps after its predecessor.
-func (f *Forwarder) requeuePool(parent *consensus.Node) {
+// Unless includesBatched, it skips those that were sent in a batch.
+func (f *Forwarder) requeuePool(parent *consensus.Node, includesBatched bool) {
 	var budget gapBudget
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
+		if entry.IsTaken() && (includesBatched || !entry.Route.IsBatched) && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// entryInterval is the least time between an entry validator's batches, unless one is full.
-	entryInterval = 10 * time.Millisecond
 	// An entry validator has at most minWindow unacknowledged packets. The senders to a proposer share
 	// proposerWindow, which is what its socket buffers.
 	minWindow, maxWindow, proposerWindow = 4, 32, 160
@@ -31,6 +29,7 @@ type packet struct {
 	deadline   time.Duration
 	entries    []*mempool.Entry
 	isStreamed bool
+	class      ageClass
 }
 
 // link is a queue of transfers with the state of its next hop.
@@ -38,6 +37,11 @@ type link struct {
 	*mempool.Queue
 	unacked []packet
 	sentAt  time.Duration
+	// windows cap the unacknowledged transfers of each class, unless they are 0. The last one was sent at classSentAt.
+	windows     [classCount]int
+	classSentAt [classCount]time.Duration
+	// Before nextSendAt, the pool sends only full batches.
+	nextSendAt time.Duration
 	// unackedSince is when the first packet after the last acknowledgement was sent, or 0.
 	unackedSince time.Duration
 	// After a refusal, nothing is sent before recentAt, and no overdue transfer before overdueAt.
@@ -83,6 +87,8 @@ func (l *link) checkAtOnce() {
 // isProposer reports whether the node proposes the next block, alone or in a race.
 func (f *Forwarder) isProposer() bool { return f.peers.GetRoles().Rank == 0 }
 
+func (f *Forwarder) isSoleProposer() bool { return f.isProposer() && len(f.proposers) <= 1 }
+
 // followProposers sends the pool again if it has a new destination.
 func (f *Forwarder) followProposers() {
 	slots := f.peers.GetRoles().Proposers
@@ -93,8 +99,10 @@ func (f *Forwarder) followProposers() {
 	for _, slot := range slots {
 		f.proposers = append(f.proposers, f.peers.GetID(slot))
 	}
-	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt = nil, 0, 0, 0
-	f.requeuePool(f.chain.GetTip())
+	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt, f.pool.nextSendAt = nil, 0, 0, 0, 0
+	f.dropStreams(f.peers.GetNextRoles())
+	f.requeuePool(f.chain.GetTip(), true)
+	f.relayBatches()
 }
 
 // findResponsive returns the first responsive peer in slots, starting at the index first.
@@ -120,7 +128,7 @@ func (f *Forwarder) sendPending() {
 	}
 	if !found || f.hasCollectorSearchFailed() || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
 		f.collectPending()
-	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+entryInterval) {
+	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+f.step.Timing.EntryInterval) {
 		f.fillWindow(l, minWindow, to, nil, false)
 	}
 }
@@ -135,28 +143,32 @@ func (f *Forwarder) hasCollectorSearchFailed() bool {
 // collectPending makes the node the collector of its own clients' transfers.
 func (f *Forwarder) collectPending() {
 	for l := &f.pending; ; {
-		entries := f.takeBatch(l, message.TransfersPerDatagram, true)
+		entries := f.takeBatch(l, message.TransfersPerMessage, true)
 		if len(entries) == 0 {
 			return
 		}
-		batch := f.buildBatch(l, entries, f.step.NewStamp())
-		f.noteSent(entries, f.step.Self.ID, batch.Stamp)
-		f.applyAck(l, entries, f.admitTransfers(&batch))
+		batch := f.buildBatch(entries, f.step.NewStamp())
+		f.noteSent(entries, f.step.Self.ID, batch.Stamp, false)
+		// An adopted transfer may come from an engine that had not verified it yet.
+		f.applyAck(l, entries, f.admitTransfers(&batch, !slices.ContainsFunc(entries, (*mempool.Entry).IsExempt)))
 	}
 }
 
 // sendPooled sends the pool to the proposer, through a backup while the proposer does not acknowledge.
 // In a race every proposer gets a copy, and the nearest one acknowledges. Without a quorum the pool stays
 // here: each side of a partition has its own proposer, which would only send it on again after the heal.
-func (f *Forwarder) sendPooled() {
-	roles := f.peers.GetRoles()
-	if f.pool.CountWaiting() == 0 || f.isProposer() || len(f.proposers) == 0 || !f.peers.HasQuorum() {
+func (f *Forwarder) sendPooled(isUrgent bool) {
+	roles, waitingCount := f.peers.GetRoles(), f.pool.CountWaiting()
+	if waitingCount == 0 || f.isSoleProposer() || len(f.proposers) == 0 || !f.peers.HasQuorum() {
+		return
+	}
+	if !isUrgent && waitingCount < message.TransfersPerMessage && !f.step.AwaitDeadline(f.pool.nextSendAt) {
 		return
 	}
 	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
 	if !found {
 		if to, found = f.findBackup(); !found {
-			to = f.proposers[0]
+			to = f.proposers[max(0, slices.IndexFunc(f.proposers, func(id chain.ValidatorID) bool { return id != f.step.Self.ID }))]
 		}
 	}
 	var racers []chain.ValidatorID
@@ -165,10 +177,7 @@ func (f *Forwarder) sendPooled() {
 		racers = f.proposers
 	}
 	window := min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow)
-	// Only the stream to one racer is probed, so a race keeps to datagrams until it has a backlog.
-	_, hasOverdue := f.pool.HasWaiting(f.step.Now)
-	usesStream := slices.Contains(f.proposers, to) && (len(f.proposers) == 1 || hasOverdue)
-	f.fillWindow(&f.pool, window, to, racers, usesStream && f.prepareStream(to))
+	f.fillWindow(&f.pool, window, to, racers, f.usesStream(to))
 }
 
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
@@ -184,18 +193,50 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 		if len(entries) == 0 {
 			return
 		}
-		batch, timeout := f.buildBatch(l, entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
-		isStreamed := f.needsStream(to, &batch)
-		if isStreamed {
-			timeout *= 2 // A congestion window may have to grow first.
+		if l == &f.pending {
+			f.sendEntries(l, entries, false, to, others)
+			continue
 		}
-		f.sendBatch(to, batch)
-		f.noteSent(entries, to, batch.Stamp)
-		l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, f.step.Now + timeout, entries, isStreamed}), f.step.Now
-		if f.step.WakeAt(f.step.Now + timeout); l.unackedSince == 0 {
-			l.unackedSince = f.step.Now
+		batches, loose := f.splitEntries(entries)
+		for _, batch := range batches {
+			f.sendEntries(l, batch, true, to, others)
 		}
-		f.sendCopies(batch, others, to)
+		f.sendEntries(l, loose, false, to, others)
+		l.nextSendAt = f.step.Now + f.step.Timing.CollectorInterval
+	}
+}
+
+// splitEntries divides pooled entries into a batch of each class, and the loose ones. Those are of accounts near their
+// gap limit, and the proposer must order them by nonce.
+func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount][]*mempool.Entry, loose []*mempool.Entry) {
+	hasGapsForAll := f.chain.GetState().HasGapMarginForAll(f.chain.GetTip().Result, f.pool.Len())
+	for _, entry := range entries {
+		if class := getAgeClass(f.step.Now - entry.BornAt); hasGapsForAll || f.hasGapForEachEntry(&f.pool, entry.From) {
+			batches[class] = append(batches[class], entry)
+		} else {
+			loose = append(loose, entry)
+		}
+	}
+	return batches, loose
+}
+
+// sendEntries sends one packet to a peer, and copies of it to others. A racer also queues its own batch.
+func (f *Forwarder) sendEntries(l *link, entries []*mempool.Entry, isBatch bool, to chain.ValidatorID, others []chain.ValidatorID) {
+	if len(entries) == 0 {
+		return
+	}
+	now, batch, timeout := f.step.Now, f.buildBatch(entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
+	batch.IsBatch = isBatch
+	isStreamed, class := f.needsStream(to, &batch), getAgeClass(slices.Min(batch.Ages))
+	if isStreamed {
+		timeout *= 2 // A congestion window may have to grow first.
+	}
+	f.sendBatch(to, batch)
+	f.sendCopies(batch, others, to)
+	f.noteSent(entries, to, batch.Stamp, isBatch && (!f.isProposer() || f.admitBatch(&batch, true)))
+	l.unacked, l.sentAt, l.classSentAt[class] = append(l.unacked, packet{to, batch.Stamp, now + timeout, entries, isStreamed, class}), now, now
+	if f.step.WakeAt(now + timeout); l.unackedSince == 0 {
+		l.unackedSince = now
 	}
 }
 
@@ -211,7 +252,7 @@ func (f *Forwarder) countDatagramTransfers(to chain.ValidatorID, batch *message.
 }
 
 func (f *Forwarder) needsStream(to chain.ValidatorID, batch *message.Transfers) bool {
-	return f.countDatagramTransfers(to, batch) < len(batch.Transfers)
+	return len(batch.Verdicts) > 0 || f.countDatagramTransfers(to, batch) < len(batch.Transfers)
 }
 
 // sendBatch sends batch in a datagram if it fits in one, and otherwise on a stream.
@@ -225,14 +266,14 @@ func (f *Forwarder) sendBatch(to chain.ValidatorID, batch message.Transfers) {
 
 // sendCopies sends batch, with no request for an acknowledgement, to each peer in ids but excluded.
 func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID, excluded chain.ValidatorID) {
-	batch.Stamp, batch.IsFirstHop = 0, false
+	batch.Stamp = 0
 	for _, id := range ids {
 		if id == excluded || id == f.step.Self.ID {
 			continue
 		}
 		rest := batch
 		// A path that drops large datagrams may drop a stream's segments too, so a datagram is split instead.
-		for f.needsStream(id, &rest) && len(rest.Transfers) <= message.TransfersPerDatagram {
+		for len(rest.Verdicts) == 0 && f.needsStream(id, &rest) && len(rest.Transfers) <= message.TransfersPerDatagram {
 			part, limit := rest, f.countDatagramTransfers(id, &rest)
 			part.Transfers, part.Ages, rest.Transfers, rest.Ages = rest.Transfers[:limit], rest.Ages[:limit], rest.Transfers[limit:], rest.Ages[limit:]
 			f.sendBatch(id, part)
@@ -242,9 +283,9 @@ func (f *Forwarder) sendCopies(batch message.Transfers, ids []chain.ValidatorID,
 }
 
 // sendWindowOfCopies sends copies of the first entries, at most minWindow packets, to each peer in ids.
-func (f *Forwarder) sendWindowOfCopies(l *link, entries []*mempool.Entry, ids []chain.ValidatorID) {
+func (f *Forwarder) sendWindowOfCopies(entries []*mempool.Entry, ids []chain.ValidatorID) {
 	for part := range slices.Chunk(entries[:min(len(entries), minWindow*message.MinTransfersPerDatagram)], message.MinTransfersPerDatagram) {
-		f.sendCopies(f.buildBatch(l, part, 0), ids, 0)
+		f.sendCopies(f.buildBatch(part, 0), ids, 0)
 	}
 }
 
@@ -258,6 +299,13 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 	overdueLimit, tip := 0, f.chain.GetTip()
 	if allowsOverdue && f.step.AwaitDeadline(l.overdueAt) {
 		overdueLimit = max(l.overdueLimit, message.TransfersPerDatagram)
+	}
+	hasRecent, hasOverdue := l.HasWaiting(f.step.Now)
+	if hasOverdue {
+		overdueLimit = min(overdueLimit, f.getAllowance(l, overdueClass))
+	}
+	if hasRecent {
+		size = min(size, f.getAllowance(l, recentClass))
 	}
 	maxBytes := math.MaxInt
 	if size <= message.TransfersPerDatagram {
@@ -281,22 +329,23 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 }
 
 // forwardsWaiting reports whether the next hop of l may get transfers that await earlier nonces.
-func (f *Forwarder) forwardsWaiting(l *link) bool { return l != &f.pool || !f.isProposer() }
+func (f *Forwarder) forwardsWaiting(l *link) bool { return l != &f.pool || !f.isSoleProposer() }
 
 func (f *Forwarder) isForwardable(entry *mempool.Entry, state ledger.NonceState) bool {
 	return state == ledger.NonceUnused || state == ledger.NonceWaiting && !entry.IsOverdue(f.step.Now)
 }
 
-func (f *Forwarder) buildBatch(l *link, entries []*mempool.Entry, stamp uint64) message.Transfers {
-	batch := message.Transfers{Stamp: stamp, IsFirstHop: l == &f.pending}
+func (f *Forwarder) buildBatch(entries []*mempool.Entry, stamp uint64) message.Transfers {
+	batch := message.Transfers{Stamp: stamp, Transfers: make([]chain.Transfer, 0, len(entries)), Ages: make([]time.Duration, 0, len(entries))}
 	for _, entry := range entries {
 		batch.Transfers, batch.Ages = append(batch.Transfers, entry.Transfer), append(batch.Ages, f.step.Now-entry.BornAt)
 	}
 	return batch
 }
 
-func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64) {
+func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64, isBatched bool) {
 	for _, entry := range entries {
+		entry.Route.IsBatched = isBatched
 		entry.Route.To, entry.Route.Stamp, entry.Route.SentAt, entry.Route.CheckAt = to, stamp, f.step.Now, never
 	}
 }
@@ -306,6 +355,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 	for _, l := range [...]*link{&f.pending, &f.pool} {
 		if index := slices.IndexFunc(l.unacked, func(sent packet) bool { return sent.stamp == ack.Stamp }); index >= 0 {
 			if f.applyAck(l, l.unacked[index].entries, ack); l == &f.pool {
+				f.updateWindows(l.unacked[index], ack)
 				f.followDetours(l.unacked[index])
 			}
 			if !l.unacked[index].isStreamed {
@@ -315,7 +365,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 		}
 	}
 	f.datagramLimits.noteLateAck(ack.Stamp)
-	f.stream.noteAck(ack.Stamp)
+	f.streams.noteAck(ack.Stamp)
 	f.delegation.noteAck(f.step.Now, ack)
 }
 
@@ -350,7 +400,7 @@ func (f *Forwarder) applyAck(l *link, entries []*mempool.Entry, ack message.Ack)
 		l.overdueLimit = min(l.overdueLimit+2*takenOverdueCount, message.TransfersPerMessage)
 	}
 	if refusedCount == len(entries) {
-		l.recentAt = now + collectorInterval
+		l.recentAt = now + f.step.Timing.CollectorInterval
 	}
 }
 
@@ -362,7 +412,7 @@ func (f *Forwarder) expirePackets(l *link) {
 		}
 		f.step.Counters.RouteTimeouts++
 		if sent.isStreamed {
-			f.stream.isOpen, f.stream.probeStamp = false, sent.stamp // Datagrams may still pass, and a late acknowledgement reopens it.
+			f.streams.noteTimeout(sent)
 		} else {
 			f.peers.NoteMissingAck(sent.to)
 			f.datagramLimits.noteTimeout(f.step.Now, sent)

@@ -34,7 +34,7 @@ func (h *holder) receiveTransfer(transfer *chain.Transfer, age time.Duration) {
 func (h *holder) buildNextBlock() *chain.Block {
 	for {
 		if selection, isReady := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers, chain.DefaultBlockTransfers); isReady {
-			return h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...)
+			return h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Loose...)
 		}
 		h.ConfirmTransfers(nil)
 	}
@@ -63,7 +63,7 @@ func TestClosedGapReleasesWaitingTransfersOneAtATime(t *testing.T) {
 	h.NoteChanges(new(h.Chain.TakeChanges()))
 	require.Len(t, h.forwardAndAcknowledge(100*time.Millisecond), 1, "one block interval")
 	selection, _ := h.SelectTransfers(h.Chain.GetTip(), 0, chain.DefaultBlockTransfers)
-	require.Len(t, selection.Transfers, 2, "the forwarded transfer, and the one that the selection releases")
+	require.Len(t, selection.Loose, 2, "the forwarded transfer, and the one that the selection releases")
 	require.Zero(t, selection.Flags)
 }
 
@@ -212,8 +212,8 @@ func TestOneBlockHoldsConsecutiveNoncesBelowAUsedOne(t *testing.T) {
 			}
 			runForwarder(h.Validator, h.Forwarder, 10*time.Millisecond)
 			selection, _ := h.SelectTransfers(h.Chain.GetTip(), chain.DefaultBlockTransfers, chain.DefaultBlockTransfers)
-			require.Len(t, selection.Transfers, int(usedNonce-firstNonce))
-			require.Len(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Transfers...).Transfers, len(selection.Transfers))
+			require.Len(t, selection.Loose, int(usedNonce-firstNonce))
+			require.Len(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, selection.Loose...).Transfers, len(selection.Loose))
 		})
 	}
 }

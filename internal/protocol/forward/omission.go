@@ -25,7 +25,7 @@ func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.Valid
 	if len(omitted) == 0 {
 		return
 	}
-	batch := f.buildBatch(&f.pool, omitted[:min(len(omitted), message.MinTransfersPerDatagram)], 0)
+	batch := f.buildBatch(omitted[:min(len(omitted), message.MinTransfersPerDatagram)], 0)
 	batch.OmittedBy = accused
 	for _, slot := range f.peers.GetRoles().Backups {
 		if f.peers.IsSelf(slot) {

@@ -215,7 +215,7 @@ func TestBlockWaitsForNewTransfersButNotForABacklog(t *testing.T) {
 	h.ConfirmTransfers(nil)
 	selection, isReady := h.SelectTransfers(h.Chain.GetRoot(), 0, chain.DefaultBlockTransfers)
 	require.True(t, isReady)
-	require.Len(t, selection.Transfers, 300)
+	require.Len(t, selection.Loose, 300)
 	require.Equal(t, chain.FlagBacklog, selection.Flags)
 }
 
@@ -235,6 +235,6 @@ func TestBacklogFillsABlockUpToItsTargetSize(t *testing.T) {
 			h.ConfirmTransfers(nil)
 			selection, _ = h.SelectTransfers(h.Chain.GetRoot(), targetSize, chain.DefaultBlockTransfers)
 		}
-		require.Len(t, selection.Transfers, expectedSize)
+		require.Len(t, selection.Loose, expectedSize)
 	}
 }

@@ -35,5 +35,5 @@ func TestPoolKeepsTheFirstSignature(t *testing.T) {
 	forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	forwarder.ConfirmTransfers(nil)
 	selection, _ := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
-	require.Equal(t, transfers[:1], selection.Transfers)
+	require.Equal(t, transfers[:1], selection.Loose)
 }

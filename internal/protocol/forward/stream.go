@@ -1,10 +1,13 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/proposer"
 )
 
 const (
@@ -14,7 +17,7 @@ const (
 	probeInterval = time.Second
 )
 
-// stream is the state of the pool's stream to the proposer. A packet costs its receiver the same whatever
+// stream is the state of the pool's stream to a proposer. A packet costs its receiver the same whatever
 // its size, so datagrams alone would saturate the proposer's core under a heavy load or a backlog.
 type stream struct {
 	peer chain.ValidatorID
@@ -24,18 +27,77 @@ type stream struct {
 	probedAt   time.Duration
 }
 
-// prepareStream reports whether the stream to peer works, and probes it if the pool needs it.
-func (f *Forwarder) prepareStream(peer chain.ValidatorID) bool {
-	s := &f.stream
-	if s.peer != peer {
-		*s = stream{peer: peer, probedAt: -probeInterval}
+type streamList []*stream
+
+// find returns the stream to peer, or nil.
+func (l streamList) find(peer chain.ValidatorID) *stream {
+	if index := slices.IndexFunc(l, func(s *stream) bool { return s.peer == peer }); index >= 0 {
+		return l[index]
 	}
-	if !s.isOpen && f.pool.CountWaiting() >= minStreamedCount && f.step.Now-s.probedAt >= probeInterval {
-		probe := message.Transfers{Stamp: f.step.NewStamp()}
-		s.probeStamp, s.probedAt = probe.Stamp, f.step.Now
-		f.step.SendLargePacket(peer, message.KindTransfers, probe.AppendEncoded)
-	}
-	return s.isOpen
+	return nil
 }
 
-func (s *stream) noteAck(stamp uint64) { s.isOpen = s.isOpen || stamp == s.probeStamp }
+func (l streamList) isOpen(peer chain.ValidatorID) bool {
+	s := l.find(peer)
+	return s != nil && s.isOpen
+}
+
+func (l streamList) noteAck(stamp uint64) {
+	for _, s := range l {
+		s.isOpen = s.isOpen || stamp == s.probeStamp
+	}
+}
+
+// noteTimeout makes the pool use datagrams, which may still pass. A late acknowledgement of sent reopens the stream.
+func (l streamList) noteTimeout(sent packet) {
+	if s := l.find(sent.to); s != nil {
+		s.isOpen, s.probeStamp = false, sent.stamp
+	}
+}
+
+// prepareStreams probes the streams that the pool needs. Under load those include the ones of the next term, so
+// that its first batches wait for no handshake.
+func (f *Forwarder) prepareStreams() {
+	roles, next, tip := f.peers.GetRoles(), f.peers.GetNextRoles(), f.chain.GetTip()
+	isLoaded := tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
+	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 {
+		f.probeStreams(roles.Proposers)
+	}
+	if isLoaded && next != nil && (f.pool.Len() > 0 || slices.ContainsFunc(next.Collectors, f.peers.IsSelf)) {
+		f.probeStreams(next.Proposers)
+	}
+}
+
+func (f *Forwarder) probeStreams(slots []roster.Slot) {
+	for _, slot := range slots {
+		if f.peers.IsSelf(slot) {
+			continue
+		}
+		s := f.streams.find(f.peers.GetID(slot))
+		if s == nil {
+			s = &stream{peer: f.peers.GetID(slot), probedAt: -probeInterval}
+			f.streams = append(f.streams, s)
+		}
+		if !s.isOpen && f.step.Now-s.probedAt >= probeInterval {
+			probe := message.Transfers{Stamp: f.step.NewStamp()}
+			s.probeStamp, s.probedAt = probe.Stamp, f.step.Now
+			f.step.SendLargePacket(s.peer, message.KindTransfers, probe.AppendEncoded)
+		}
+	}
+}
+
+// dropStreams forgets the streams to peers that are no proposer of this term or the next, since those may be closed.
+func (f *Forwarder) dropStreams(next *proposer.Roles) {
+	f.streams = slices.DeleteFunc(f.streams, func(s *stream) bool {
+		isNext := next != nil && slices.ContainsFunc(next.Proposers, func(slot roster.Slot) bool { return f.peers.GetID(slot) == s.peer })
+		return !isNext && !slices.Contains(f.proposers, s.peer)
+	})
+}
+
+// usesStream reports whether the pool sends on its stream to peer. A racer that gets only copies acknowledges
+// none of them, so a race keeps to datagrams until all its streams are open, or it has a backlog.
+func (f *Forwarder) usesStream(peer chain.ValidatorID) bool {
+	_, hasOverdue := f.pool.HasWaiting(f.step.Now)
+	isClosed := func(id chain.ValidatorID) bool { return id != f.step.Self.ID && !f.streams.isOpen(id) }
+	return slices.Contains(f.proposers, peer) && f.streams.isOpen(peer) && (hasOverdue || !slices.ContainsFunc(f.proposers, isClosed))
+}

@@ -59,6 +59,8 @@ type Route struct {
 	// AwaitsNonces says that it was set aside as outside its nonce window, and HasUsableNeighbor that
 	// a usable entry with a nonce next to its own has been taken. IsRefused says that the next hop had no room for it.
 	AwaitsNonces, HasUsableNeighbor, IsRefused bool
+	// IsBatched says that it was sent in a batch, of which a proposer keeps its own copy.
+	IsBatched bool
 	// IsDisplaceable says that it was outside its nonce window when it was sent or acknowledged, so To may have dropped it.
 	IsDisplaceable bool
 }

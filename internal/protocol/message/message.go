@@ -135,6 +135,8 @@ type Ack struct {
 	Stamp uint64
 	// NextHeight is set by a proposer: the height of the block that will hold the acknowledged transfers.
 	NextHeight uint64
+	// RecentRoom and OverdueRoom are set by a proposer, to at least 1: how many more transfers of each age it asks for.
+	RecentRoom, OverdueRoom uint16
 	// Refused lists the indexes, in rising order, of the transfers that the receiver has no room for.
 	// For a block, any entry refuses its assignment.
 	Refused []uint16
@@ -142,7 +144,8 @@ type Ack struct {
 
 // AppendEncoded appends the packet's body.
 func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
-	buffer = binary.BigEndian.AppendUint32(appendUint64s(buffer, a.Stamp, a.NextHeight), uint32(len(a.Refused)))
+	buffer = binary.BigEndian.AppendUint16(appendUint64s(buffer, a.Stamp, a.NextHeight), a.RecentRoom)
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, a.OverdueRoom), uint32(len(a.Refused)))
 	for _, index := range a.Refused {
 		buffer = binary.BigEndian.AppendUint16(buffer, index)
 	}
@@ -151,7 +154,7 @@ func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
 
 // ReadAck reads what Ack.AppendEncoded wrote.
 func ReadAck(reader *wire.Reader) Ack {
-	ack := Ack{Stamp: reader.ReadUint64(), NextHeight: reader.ReadUint64()}
+	ack := Ack{Stamp: reader.ReadUint64(), NextHeight: reader.ReadUint64(), RecentRoom: reader.ReadUint16(), OverdueRoom: reader.ReadUint16()}
 	for range reader.ReadCount(2) {
 		ack.Refused = append(ack.Refused, reader.ReadUint16())
 	}

@@ -23,7 +23,12 @@ const (
 	TransfersPerMessage = 512
 )
 
-const delegatedFlag = 1 << 1
+// The bits of a packet's flags.
+const (
+	delegatedFlag = 1 << iota
+	batchFlag
+	verdictsFlag
+)
 
 // Transfers is a batch on its way to the proposer.
 type Transfers struct {
@@ -31,19 +36,27 @@ type Transfers struct {
 	Stamp uint64
 	// OmittedBy, unless it is 0, is a proposer that acknowledged the transfers and left them out of a block with room.
 	OmittedBy chain.ValidatorID
-	// IsFirstHop says that the sender has them from its own clients.
-	IsFirstHop bool
 	// IsDelegated says that the sender is leaving, and asks the receiver to hold them until they are decided.
 	IsDelegated bool
-	Transfers   []chain.Transfer
+	// IsBatch says that a collector has found them all inside their nonce window, so a proposer keeps them together.
+	// Only a batch on a stream has Verdicts.
+	IsBatch   bool
+	Verdicts  []chain.Verdict
+	Transfers []chain.Transfer
 	// Ages holds the time since each transfer's client first sent it. The encoding saturates at 65 s.
 	Ages []time.Duration
 }
 
 // AppendEncoded appends the packet's body.
 func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
-	if buffer = appendBool(appendUint64s(buffer, t.Stamp, uint64(t.OmittedBy)), t.IsFirstHop); t.IsDelegated {
-		buffer[len(buffer)-1] |= delegatedFlag
+	var flags byte
+	for bit, isSet := range [...]bool{t.IsDelegated, t.IsBatch, len(t.Verdicts) > 0} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	if buffer = append(appendUint64s(buffer, t.Stamp, uint64(t.OmittedBy)), flags); len(t.Verdicts) > 0 {
+		buffer = chain.AppendVerdicts(buffer, t.Verdicts)
 	}
 	buffer = chain.AppendTransfers(buffer, t.Transfers)
 	for _, age := range t.Ages {
@@ -56,7 +69,10 @@ func (t *Transfers) AppendEncoded(buffer []byte, _ int) []byte {
 func ReadTransfers(reader *wire.Reader) Transfers {
 	t := Transfers{Stamp: reader.ReadUint64(), OmittedBy: chain.ValidatorID(reader.ReadUint64())}
 	flags := reader.ReadUint8()
-	t.IsFirstHop, t.IsDelegated = flags&^delegatedFlag != 0, flags&delegatedFlag != 0
+	t.IsDelegated, t.IsBatch = flags&delegatedFlag != 0, flags&batchFlag != 0
+	if flags&verdictsFlag != 0 {
+		t.Verdicts = chain.ReadVerdicts(reader)
+	}
 	t.Transfers = chain.ReadTransfers(reader)
 	if len(t.Transfers) > TransfersPerMessage {
 		reader.Fail("%d transfers exceed the limit of %d", len(t.Transfers), TransfersPerMessage)

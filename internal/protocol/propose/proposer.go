@@ -159,7 +159,7 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 	if !isReady {
 		return
 	}
-	header.UndecidedTransfers = uint32(p.countUndecidedTransfers() + len(selection.Transfers))
+	header.UndecidedTransfers = uint32(p.countUndecidedTransfers() + selection.TransferCount)
 	changes := p.membership.SelectChanges(parent)
 	if header.Flags = selection.Flags; selection.IsStarved {
 		header.Position = snow.StarvedPosition
@@ -167,8 +167,8 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 	if !p.isRacing() {
 		p.setSuccession(&header, parent)
 	}
-	block, result := p.chain.GetState().Build(parent.Result, header, changes, selection.Transfers)
-	if block == nil {
+	block, result, waiting := p.chain.GetState().BuildFromBatches(parent.Result, header, changes, selection.Batches, selection.Loose)
+	if p.forwarder.NoteProposal(selection, block, waiting); block == nil {
 		return
 	}
 	isIdle := len(block.Transfers)+len(block.Changes) == 0 && !p.chain.AwaitsRosterChange(parent) && p.findResignation(parent) == nil

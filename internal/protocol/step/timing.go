@@ -56,6 +56,9 @@ type Timing struct {
 	MaxVerdictWait, MinorVerdictWait time.Duration
 
 	// Forwarding.
+
+	// EntryInterval and CollectorInterval are the least times between two batches of such a validator, unless one is full.
+	EntryInterval, CollectorInterval time.Duration
 }
 
 // DefaultTiming returns the Timing of every node.
@@ -83,6 +86,7 @@ func DefaultTiming() Timing {
 		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 
 		// Forwarding.
+		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond,
 	}
 }
 

@@ -1,0 +1,205 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/mempool"
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// A proposer keeps its collectors' batches whole, in order of arrival, and indexes no transfer. It states its room in
+// each acknowledgement. So a queue of any length forms at the collectors, which order it by age and account.
+
+// ageClass says whether a batch can still be answered in time.
+type ageClass uint8
+
+const (
+	recentClass ageClass = iota
+	overdueClass
+	classCount
+)
+
+const (
+	// A proposer has room for at least minRoom transfers of each class before its first block, and after a small one.
+	minRoom = 1024
+	// Several senders may use the same room. A batch that exceeds it by maxExcess is refused.
+	maxExcess = 8192
+)
+
+func getAgeClass(age time.Duration) ageClass {
+	if age < mempool.OverdueAge {
+		return recentClass
+	}
+	return overdueClass
+}
+
+type queuedBatch struct {
+	chain.Batch
+	// bornAt is that of its youngest transfer.
+	bornAt, addedAt time.Duration
+}
+
+// batchList is a FIFO of batches.
+type batchList struct {
+	batches       []*queuedBatch
+	transferCount int
+}
+
+func (l *batchList) push(batch *queuedBatch) {
+	l.batches, l.transferCount = append(l.batches, batch), l.transferCount+len(batch.Transfers)
+}
+
+func (l *batchList) pop() *queuedBatch {
+	batch := l.batches[0]
+	l.batches[0], l.batches, l.transferCount = nil, l.batches[1:], l.transferCount-len(batch.Transfers)
+	return batch
+}
+
+// moveTo moves whole batches to target until that has minCount transfers, or the next one would exceed maxCount.
+func (l *batchList) moveTo(target *batchList, minCount, maxCount int) {
+	for len(l.batches) > 0 && target.transferCount < minCount && target.transferCount+len(l.batches[0].Transfers) <= maxCount {
+		target.push(l.pop())
+	}
+}
+
+// includedBatches need no further block, as long as the block with blockID is on the preferred chain.
+type includedBatches struct {
+	blockID chain.Hash
+	height  uint64
+	batches []*queuedBatch
+}
+
+// batchQueue holds the batches of a proposer until a block that leaves none of their nonces unused is accepted.
+type batchQueue struct {
+	unverified, ready [classCount]batchList
+	verifying         batchList
+	included          []includedBatches
+	// limits follow the size of the last selection.
+	limits [classCount]int
+	// proposedAt is the last time at which the node was a proposer. It passes batches to its successor until relaysUntil.
+	proposedAt, relaysUntil time.Duration
+}
+
+func (q *batchQueue) countUnverified() int {
+	return q.unverified[recentClass].transferCount + q.unverified[overdueClass].transferCount
+}
+
+func (q *batchQueue) countReady() int {
+	return q.ready[recentClass].transferCount + q.ready[overdueClass].transferCount
+}
+
+// getRoom returns how many more transfers of class the proposer asks for. It may be negative.
+func (q *batchQueue) getRoom(class ageClass) int {
+	return max(q.limits[class], minRoom) - q.unverified[class].transferCount - q.ready[class].transferCount
+}
+
+// admitBatch queues a collector's batch, and reports whether there was room.
+func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) bool {
+	q, age := &f.batches, slices.Min(batch.Ages)
+	class, queued := getAgeClass(age), &queuedBatch{chain.Batch{Transfers: batch.Transfers, Verdicts: batch.Verdicts}, f.step.Now - age, f.step.Now}
+	switch {
+	case q.getRoom(class)+maxExcess < len(batch.Transfers):
+		return false
+	case isVerified:
+		q.ready[class].push(queued)
+	default:
+		q.unverified[class].push(queued)
+	}
+	return true
+}
+
+// confirmBatches makes the batches that were being verified ready. invalidIndexes index their concatenation. One with
+// an invalid signature loses that transfer, and its verdicts.
+func (f *Forwarder) confirmBatches(invalidIndexes []int) {
+	q, offset := &f.batches, 0
+	for _, batch := range q.verifying.batches {
+		first, _ := slices.BinarySearch(invalidIndexes, offset)
+		end, _ := slices.BinarySearch(invalidIndexes, offset+len(batch.Transfers))
+		batchOffset := offset
+		offset += len(batch.Transfers)
+		for _, index := range slices.Backward(invalidIndexes[first:end]) {
+			batch.Batch = chain.Batch{Transfers: slices.Delete(batch.Transfers, index-batchOffset, index-batchOffset+1)}
+		}
+		if len(batch.Transfers) > 0 {
+			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch)
+		}
+	}
+	q.verifying = batchList{}
+}
+
+// refreshBatches makes exactly those verified batches ready of which a child of parent could hold a transfer.
+// A batch that no block holds costs one look-up.
+func (f *Forwarder) refreshBatches(parent *consensus.Node) {
+	q, preferred, rootHeight := &f.batches, f.chain.ListPreferred(), f.chain.GetRoot().Height
+	var candidates []*queuedBatch
+	q.included = slices.DeleteFunc(q.included, func(included includedBatches) bool {
+		if included.height <= rootHeight {
+			return false // commitBatches knows which block was accepted.
+		}
+		index := int(included.height - rootHeight - 1)
+		isAncestor := included.height <= parent.Height && index < len(preferred) && preferred[index].ID == included.blockID
+		if !isAncestor {
+			candidates = append(candidates, included.batches...)
+		}
+		return !isAncestor
+	})
+	candidates, q.ready = slices.Concat(candidates, q.ready[overdueClass].batches, q.ready[recentClass].batches), [classCount]batchList{}
+	var used []*queuedBatch
+	for _, batch := range candidates {
+		if slices.ContainsFunc(batch.Transfers, func(transfer chain.Transfer) bool {
+			state := f.getNonceState(parent, transfer.NonceKey())
+			return state == ledger.NonceUnused || state == ledger.NonceWaiting
+		}) {
+			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch)
+		} else {
+			used = append(used, batch)
+		}
+	}
+	if len(used) > 0 && parent.Height > rootHeight {
+		q.included = append(q.included, includedBatches{parent.ID, parent.Height, used})
+	}
+}
+
+// commitBatches forgets the batches of an accepted block, and makes those of its rivals ready again.
+func (q *batchQueue) commitBatches(accepted *consensus.Node) {
+	q.included = slices.DeleteFunc(q.included, func(included includedBatches) bool {
+		if included.height <= accepted.Height && included.blockID != accepted.ID {
+			for _, batch := range included.batches {
+				q.ready[recentClass].push(batch) // refreshBatches corrects the class.
+			}
+		}
+		return included.height <= accepted.Height
+	})
+}
+
+// followOwnRole drops the batches of a node that has long been no proposer. Their collectors have sent them to its successor.
+func (f *Forwarder) followOwnRole() {
+	switch q := &f.batches; {
+	case f.isProposer():
+		q.proposedAt = f.step.Now
+	case f.step.Now-q.proposedAt > mempool.OverdueAge:
+		q.unverified, q.ready, q.included = [classCount]batchList{}, [classCount]batchList{}, nil
+	}
+}
+
+// relayBatches passes the recent batches to the successor that this node's block has named. The collectors send
+// them again too, but only once that block has reached them.
+func (f *Forwarder) relayBatches() {
+	q := &f.batches
+	if f.isProposer() || f.chain.GetTip().GetHeader().Proposer != f.step.Self.ID || f.step.Parameters.Proposers > 1 || f.step.Now < q.relaysUntil {
+		return
+	}
+	q.relaysUntil = f.step.Now + mempool.OverdueAge/2
+	for _, batch := range slices.Concat(q.ready[recentClass].batches, q.verifying.batches, q.unverified[recentClass].batches) {
+		f.sendCopies(f.buildCopy(batch), f.proposers, 0)
+	}
+}
+
+func (f *Forwarder) buildCopy(batch *queuedBatch) message.Transfers {
+	ages := slices.Repeat([]time.Duration{f.step.Now - batch.bornAt}, len(batch.Transfers))
+	return message.Transfers{IsBatch: true, Transfers: batch.Transfers, Ages: ages, Verdicts: batch.Verdicts}
+}

@@ -1,0 +1,44 @@
+package forward
+
+import (
+	"math"
+
+	"rowena.example/snownet/internal/protocol/message"
+)
+
+// updateWindows follows the room that a proposer states in its acknowledgement of acknowledged. A collector may have
+// an equal share of that unacknowledged. One that sends more than the others doubles its window in each round trip.
+func (f *Forwarder) updateWindows(acknowledged packet, ack message.Ack) {
+	senderCount := max(f.peers.GetRoles().SenderCount, 1)
+	for class, room := range [classCount]int{int(ack.RecentRoom), int(ack.OverdueRoom)} {
+		window := &f.pool.windows[class]
+		if room == 0 {
+			continue
+		}
+		if ageClass(class) == acknowledged.class {
+			*window += len(acknowledged.entries)
+		}
+		*window = min(max(*window, room/senderCount, 1), room)
+	}
+}
+
+// getAllowance returns how many transfers of class l may send now. While the proposer has no room, that is one
+// datagram in each block interval, whose acknowledgement tells when it has.
+func (f *Forwarder) getAllowance(l *link, class ageClass) int {
+	if l.windows[class] == 0 {
+		return math.MaxInt
+	}
+	unackedCount := 0
+	for _, sent := range l.unacked {
+		if sent.class == class {
+			unackedCount += len(sent.entries)
+		}
+	}
+	switch allowance := l.windows[class] - unackedCount; {
+	case allowance >= message.TransfersPerDatagram:
+		return allowance
+	case unackedCount == 0 && f.step.AwaitDeadline(l.classSentAt[class]+f.peers.GetBlockInterval()):
+		return message.TransfersPerDatagram
+	}
+	return 0
+}
