@@ -72,7 +72,7 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forw
 	return &Forwarder{
 		batches: batchQueue{limits: [classCount]int{recentClass: context.Parameters.BlockTransfers}},
 		step:    context, chain: blocks, peers: view, datagramLimits: datagramLimits{},
-		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled)},
+		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled), listsWork: true},
 	}
 }
 

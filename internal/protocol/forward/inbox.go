@@ -224,7 +224,7 @@ func (f *Forwarder) addToPool(arrived *arrival) {
 	if f.updateSignature(&f.pool, &arrived.Transfer) {
 		return
 	}
-	if f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt); arrived.omittedBy != 0 {
+	if f.pool.listWork(f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt)); arrived.omittedBy != 0 {
 		f.noteOmission(&arrived.Transfer, arrived.omittedBy)
 	}
 	if !f.hasWork && f.getNonceState(f.chain.GetTip(), arrived.NonceKey()) == ledger.NonceUnused {

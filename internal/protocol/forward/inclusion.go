@@ -13,7 +13,7 @@ import (
 const (
 	// maxInclusionTimeout bounds the doubling of a transfer's timeout.
 	maxInclusionTimeout = 4 * time.Second
-	// A check visits every entry, so a longer queue is checked less often, and the cost stays constant.
+	// Entries that wait for earlier nonces are checked again and again. The more there are, the less often, so the cost stays constant.
 	checkIntervalPerEntry = 20 * time.Microsecond
 	// poolLifetime is how long the pool keeps a transfer that is not decided, although blocks have room.
 	poolLifetime = 30 * time.Second
@@ -64,39 +64,29 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 // checkEntries acts on the taken transfers that should be in a block by now.
 func (f *Forwarder) checkEntries(l *link) {
 	if l.Len() == 0 {
-		f.hasWork, l.unackedSince = f.hasWork && l != &f.pool, 0
+		f.hasWork, l.unackedSince, l.checks, l.unproposed = f.hasWork && l != &f.pool, 0, nil, nil
 		return
 	}
 	if !f.step.AwaitDeadline(l.nextCheckAt) {
 		return
 	}
-	now, tip, isPool := f.step.Now, f.chain.GetTip(), l == &f.pool
-	f.hasWork, l.nextCheckAt = f.hasWork && !isPool, never
+	now, tip, isPool, waitingCount := f.step.Now, f.chain.GetTip(), l == &f.pool, 0
+	if isPool {
+		f.dropOldEntries()
+	}
 	var omitted, late []*mempool.Entry
-	var budget gapBudget
-	for entry := range l.All() {
-		route := &entry.Route
+	if l.budgetTipID != tip.ID || now-l.budgetSince >= f.peers.GetBlockInterval() {
+		l.budget, l.budgetTipID, l.budgetSince = gapBudget{}, tip.ID, now
+	}
+	for _, entry := range l.takeDueEntries(now, tip.Height) {
+		route, state := &entry.Route, f.getNonceState(tip, entry.NonceKey())
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
-		isDue := entry.IsTaken() && (now >= route.CheckAt || isPromised)
-		if isPool && min(now-entry.AddedAt, f.getRoomTime()) > poolLifetime {
-			f.step.Counters.DroppedTransfers += uint64(l.Remove(entry.NonceKey()))
-			continue
-		}
-		if !isDue && (!isPool || f.hasWork || entry.IsTaken() && route.To == 0) {
-			if entry.IsTaken() {
-				l.scheduleCheck(entry, route.CheckAt)
-			}
-			continue
-		}
-		state := f.getNonceState(tip, entry.NonceKey())
-		if isPool && state == ledger.NonceUnused && !f.hasWork {
-			f.hasWork, f.workSince = true, entry.AddedAt
-		}
 		switch {
+		case !entry.IsTaken():
 		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
 			f.expireTransfers(entry.NonceKey())
-		case !entry.IsTaken():
-		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &budget, tip, entry):
+		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &l.budget, tip, entry):
+			waitingCount++
 			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && f.forwardsWaiting(l) {
 				l.Requeue(now, entry)
 			}
@@ -112,11 +102,12 @@ func (f *Forwarder) checkEntries(l *link) {
 			route.PromisedHeight, omitted = 0, append(omitted, entry)
 			l.scheduleCheck(entry, route.CheckAt)
 		case now < route.CheckAt:
-			if isPromised && len(f.proposers) == 1 { // A racer's promise holds for whichever of its later blocks wins.
-				route.PromisedHeight = 0
+			if route.PromisedHeight = 0; len(f.proposers) > 1 && isPool { // A racer's promise holds for whichever of its later blocks wins.
+				route.PromisedHeight = tip.Height + 1
 			}
 			l.scheduleCheck(entry, route.CheckAt)
 		case f.isCrowdedOut(l, entry):
+			route.PromisedHeight = 0
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		default:
 			late = append(late, entry)
@@ -124,9 +115,36 @@ func (f *Forwarder) checkEntries(l *link) {
 	}
 	f.reportOmission(omitted, tip.GetHeader().Proposer)
 	f.resendLate(l, late)
+	if isPool {
+		f.updateWork()
+	}
 	if l.nextCheckAt != never {
-		l.nextCheckAt = max(l.nextCheckAt, now+max(f.step.Timing.CollectorInterval, time.Duration(l.Len())*checkIntervalPerEntry))
+		l.nextCheckAt = max(l.nextCheckAt, now+max(f.step.Timing.CollectorInterval, time.Duration(waitingCount)*checkIntervalPerEntry))
 		f.step.WakeAt(l.nextCheckAt)
+	}
+}
+
+// dropOldEntries removes the pooled transfers for which blocks have had room for poolLifetime.
+func (f *Forwarder) dropOldEntries() {
+	for entry := range f.pool.All() {
+		if min(f.step.Now-entry.AddedAt, f.getRoomTime()) <= poolLifetime {
+			return
+		}
+		f.step.Counters.DroppedTransfers += uint64(f.pool.Remove(entry.NonceKey()))
+	}
+}
+
+// updateWork finds the oldest pooled transfer that a child of the tip could hold, and that is not parked.
+func (f *Forwarder) updateWork() {
+	l := &f.pool
+	for f.hasWork = false; len(l.unproposed) > 0; l.unproposed[0], l.unproposed = nil, l.unproposed[1:] {
+		entry := l.unproposed[0]
+		isParked := entry.IsTaken() && entry.Route.To == 0
+		if !entry.IsRemoved() && !isParked && f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceUnused {
+			f.hasWork, f.workSince = true, entry.AddedAt
+			return
+		}
+		entry.IsListed = false
 	}
 }
 

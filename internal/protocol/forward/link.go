@@ -48,8 +48,17 @@ type link struct {
 	recentAt, overdueAt time.Duration
 	// overdueLimit is the most overdue transfers in one packet. It follows what the next hop takes.
 	overdueLimit int
-	// nextCheckAt is the earliest CheckAt of the taken entries.
+	// checks has the taken entries that wait for no acknowledgement. None is visited before nextCheckAt.
+	checks      []check
+	lastCheckID uint64
 	nextCheckAt time.Duration
+	// budget counts the releases of the checks since budgetSince, all of which saw the tip budgetTipID.
+	budget      gapBudget
+	budgetTipID chain.Hash
+	budgetSince time.Duration
+	// unproposed has the entries that the preferred chain may lack, if listsWork. Most are in order of arrival.
+	unproposed []*mempool.Entry
+	listsWork  bool
 	// waitingCounts caches the result of countWaiting.
 	waitingCounts waitingCounts
 }
@@ -68,19 +77,6 @@ func (l *link) resetIfIdle(now time.Duration) {
 	}
 	if hasRecent, hasOverdue := l.HasWaiting(now); !hasRecent && !hasOverdue {
 		l.unackedSince = 0
-	}
-}
-
-func (l *link) scheduleCheck(entry *mempool.Entry, at time.Duration) {
-	entry.Route.CheckAt, l.nextCheckAt = at, min(l.nextCheckAt, at)
-}
-
-// checkAtOnce is for the transfers that were in a block which has left the preferred chain.
-func (l *link) checkAtOnce() {
-	for entry := range l.All() {
-		if entry.IsTaken() && entry.Route.To == 0 {
-			l.scheduleCheck(entry, 0)
-		}
 	}
 }
 
@@ -345,7 +341,7 @@ func (f *Forwarder) buildBatch(entries []*mempool.Entry, stamp uint64) message.T
 
 func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64, isBatched bool) {
 	for _, entry := range entries {
-		entry.Route.IsBatched = isBatched
+		entry.Route.IsBatched, entry.Route.CheckID = isBatched, 0
 		entry.Route.To, entry.Route.Stamp, entry.Route.SentAt, entry.Route.CheckAt = to, stamp, f.step.Now, never
 	}
 }

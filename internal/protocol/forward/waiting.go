@@ -22,7 +22,7 @@ const (
 	maxPendingInOrder      = 31 * mempool.MaxPending / 16
 	// An account with fewer than minSpareGaps left may use them up through other nodes before its transfers here are in a block.
 	minSpareGaps = ledger.MaxAccountGaps / 2
-	// waitingCountInterval is the least time between two counts, each of which visits every entry of a queue.
+	// waitingCountInterval is the least time between two counts, each of which may visit every entry of a queue.
 	waitingCountInterval = 250 * time.Millisecond
 )
 
@@ -42,6 +42,9 @@ func (f *Forwarder) countWaiting(l *link) *waitingCounts {
 	counts := &l.waitingCounts
 	if counts.byAccount == nil || f.step.Now-counts.countedAt >= waitingCountInterval {
 		*counts = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
+		if f.chain.GetState().HasGapMarginForAll(f.chain.GetTip().Result, l.Len()) {
+			return counts
+		}
 		for entry := range l.All() {
 			if f.isAwaitingNonces(entry) {
 				counts.add(entry.From)

@@ -35,10 +35,10 @@ type Entry struct {
 	BornAt, AddedAt time.Duration
 	// The other exported fields belong to the Queue's user. LookaheadAt is when the entry was last sent ahead of its
 	// predecessors, or 0. IsDelegated says that a peer has taken it over, and IsInOrder that it opens no gap after the
-	// entries before it.
-	Route                  Route
-	LookaheadAt            time.Duration
-	IsDelegated, IsInOrder bool
+	// entries before it. IsListed says that it is a candidate for the oldest work.
+	Route                            Route
+	LookaheadAt                      time.Duration
+	IsDelegated, IsInOrder, IsListed bool
 
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                           uint64
@@ -54,8 +54,10 @@ type Route struct {
 	Stamp, PromisedHeight uint64
 	// It was sent at SentAt, and should be in a block at CheckAt.
 	SentAt, CheckAt time.Duration
-	ResendCount     int
-	IsProposed      bool
+	// CheckID names the scheduled check that counts, or is 0.
+	CheckID     uint64
+	ResendCount int
+	IsProposed  bool
 	// AwaitsNonces says that it was set aside as outside its nonce window, and HasUsableNeighbor that
 	// a usable entry with a nonce next to its own has been taken. IsRefused says that the next hop had no room for it.
 	AwaitsNonces, HasUsableNeighbor, IsRefused bool
@@ -70,6 +72,9 @@ func (e *Entry) IsOverdue(now time.Duration) bool { return now-e.BornAt >= Overd
 
 // IsExempt reports whether CountExempt counts the entry.
 func (e *Entry) IsExempt() bool { return e.isExempt }
+
+// IsRemoved reports whether the entry has left its Queue.
+func (e *Entry) IsRemoved() bool { return e.isRemoved }
 
 // IsTaken reports whether the entry is in its Queue and not waiting.
 func (e *Entry) IsTaken() bool { return !e.isWaiting && !e.isRemoved }
@@ -249,6 +254,9 @@ func (q *Queue) Remove(key chain.NonceKey) (removedCount int) {
 // All yields the entries in order of arrival. The loop may call Remove and Requeue.
 func (q *Queue) All() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
+		for len(q.order) > 0 && q.order[0].isRemoved {
+			q.order = q.order[1:]
+		}
 		for _, entry := range q.order {
 			if !entry.isRemoved && !yield(entry) {
 				return
