@@ -50,10 +50,24 @@ func (c *Chain) AppendContests(contests []Contest) []Contest {
 	return contests
 }
 
+// DescribeNextContest describes the height after the tip, if the node holds no block at it. isKnown also
+// says that the durable state has its roster, which it does not for an epoch whose first block is not yet synced.
+func (c *Chain) DescribeNextContest() (contest Contest, isKnown bool) {
+	tip := c.GetTip()
+	contest, _ = c.describeContest(tip)
+	contest.Progress = tip.decision.GetProgress()
+	return contest, contest.ChildCount == 0 && contest.Height <= c.GetHorizon() && tip.GetHeader().Epoch == c.state.Epoch
+}
+
 // AddFirstRound makes draw the first round in contest.
 func (c *Chain) AddFirstRound(contest *Contest, draw snow.Draw) {
 	c.tree.findDecision(contest.Parent, contest.Height).AddFirstRound(draw)
 	contest.HasFirstRound, contest.IsFirstRoundOpen = true, true
+}
+
+// ReopenFirstRound notes that the sample of the first round in contest has been asked again.
+func (c *Chain) ReopenFirstRound(contest *Contest) {
+	c.tree.findDecision(contest.Parent, contest.Height).ReopenFirstRound()
 }
 
 // CloseFirstRound notes that the first round among the children of parent has ended.

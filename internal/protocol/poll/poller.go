@@ -22,7 +22,7 @@ type firstRound struct {
 	height uint64
 }
 
-// round is a sample that has been asked. A lost query is never retried.
+// round is a sample that has been asked. A lost query is not retried.
 type round struct {
 	slots   []roster.Slot
 	awaited message.Condition
@@ -62,7 +62,7 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View, gates
 func (p *Poller) CountOpenRounds() int { return len(p.open) }
 
 // DropRounds forgets the open rounds, whose slots a new epoch has voided.
-func (p *Poller) DropRounds() { p.open = nil }
+func (p *Poller) DropRounds() { p.open, p.schedule.early = nil, earlyRound{} }
 
 // sendRound asks r's sample, and charges the queries to the budget.
 func (p *Poller) sendRound(r *round) {

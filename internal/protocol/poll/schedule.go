@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -14,7 +15,7 @@ import (
 
 // The query rate is a constant. What the queries are spent on depends on the state of the heights:
 //
-//   - A first round starts when a block arrives. It draws k validators uniformly, and each holds its
+//   - A first round starts when a block arrives or, in a stream of blocks, before. It draws k validators uniformly, and each holds its
 //     answer until it has locked the block. The next block's first round brings its peers' tallies.
 //   - A pooling round spares a waiting client that delay. It draws from the node's own site, and each
 //     peer holds its answer until its own first round has ended.
@@ -34,6 +35,8 @@ const (
 	maxSampleFactor, maxLossShare = 1.25, 0.12
 	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
 	minSampledRoster = 500
+	// A peer may lock an owned block ownedLockRoundTrips after that has arrived here.
+	ownedLockRoundTrips = 1.25
 )
 
 type schedule struct {
@@ -44,6 +47,8 @@ type schedule struct {
 	pooledHeight uint64
 	contests     []consensus.Contest
 	usesGossip   bool
+	// early is the latest early round, until its block arrives.
+	early earlyRound
 }
 
 // Start gives the Poller a full budget.
@@ -148,16 +153,19 @@ func (p *Poller) startPlainRound(hasWork bool, interval time.Duration) {
 }
 
 // sendUniformRound sends r to a uniform sample, as the first round in contests.
-func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) {
+func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) peers.Draw {
 	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
 	r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now
-	p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), p.chain.GetHorizon())
+	if held := p.schedule.contests; len(held) > 0 {
+		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), held[len(held)-1].Height)
+	}
 	for _, contest := range contests {
 		p.chain.AddFirstRound(contest, draw.Restrict(contest.Height))
 		r.firstOf = append(r.firstOf, firstRound{contest.Parent, contest.Height})
 	}
 	p.gates.NoteDraw(draw)
 	p.sendRound(r)
+	return draw
 }
 
 func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount float64) message.Condition {
@@ -212,7 +220,13 @@ func (p *Poller) startFirstRounds() bool {
 	var unstarted []*consensus.Contest
 	for i := range s.contests {
 		contest := &s.contests[i]
-		if awaitsVote := !contest.IsOwned && !contest.KnowsLock && !contest.HasVote && p.CanVote(contest.Height); !awaitsVote && !contest.HasFirstRound {
+		if awaitsVote := !contest.IsOwned && !contest.KnowsLock && !contest.HasVote && p.CanVote(contest.Height); awaitsVote {
+			continue
+		}
+		if !p.repeatEarlyRound(contest) {
+			return false
+		}
+		if !contest.HasFirstRound {
 			unstarted = append(unstarted, contest)
 		}
 	}
@@ -223,6 +237,7 @@ func (p *Poller) startFirstRounds() bool {
 		last := unstarted[len(unstarted)-1]
 		p.sendUniformRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted)
 	}
+	p.startEarlyRound(nil)
 	for i := range slices.Backward(s.contests) {
 		if contest := &s.contests[i]; contest.UrgentHeight != 0 && contest.HasFirstRound {
 			// In a small roster nothing waits for the test, and the count of an unowned block's locks is as fast.
@@ -238,7 +253,7 @@ func (p *Poller) startFirstRounds() bool {
 // getLockRoundTrips returns for how many round trips a peer may still have to wait for its lock.
 func getLockRoundTrips(contest *consensus.Contest) float64 {
 	if contest.IsOwned || contest.KnowsLock {
-		return 1.25
+		return ownedLockRoundTrips
 	}
 	return 3
 }

@@ -137,12 +137,15 @@ func (d *Decision) GetDecided() (chain.Hash, Basis) { return d.decided, d.basis 
 // AddFirstRound makes draw the validator's one first round. Later calls change nothing.
 func (d *Decision) AddFirstRound(draw Draw) {
 	if !d.test.isStarted {
-		d.test = pooledTest{first: draw, isStarted: true, isOpen: true}
+		d.test = pooledTest{first: draw, isStarted: true, openCount: 1}
 	}
 }
 
-// CloseFirstRound notes that the first round has ended.
-func (d *Decision) CloseFirstRound() { d.test.isOpen = false }
+// ReopenFirstRound notes that the sample of the first round has been asked again.
+func (d *Decision) ReopenFirstRound() { d.test.openCount++ }
+
+// CloseFirstRound notes that the first round, or its repetition, has ended.
+func (d *Decision) CloseFirstRound() { d.test.openCount-- }
 
 // AddLaterRound pools the tallies of the peers in slots, if the validator has a first round.
 // The caller has drawn them without regard to their tallies, and leaves itself out.
@@ -161,7 +164,7 @@ func (d *Decision) GetProgress() Progress {
 	preference := d.GetPreference()
 	return Progress{
 		HasPreference: !preference.IsZero(), HasVote: d.vote.IsSet(), KnowsLock: d.highestLock.IsSet(),
-		HasDurableLock: d.durableLock.IsSet(), HasFirstRound: d.test.isStarted, IsFirstRoundOpen: d.test.isOpen,
+		HasDurableLock: d.durableLock.IsSet(), HasFirstRound: d.test.isStarted, IsFirstRoundOpen: d.test.openCount > 0,
 		NeedsSnowball: !preference.IsZero() && (d.awaitsSnowball() || d.vote.IsSet() && d.vote.Child != preference),
 	}
 }

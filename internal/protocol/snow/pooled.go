@@ -46,10 +46,11 @@ type pooledPeer struct {
 // It is sound because a validator has one first round, which is chosen before its result is known,
 // and because every drawn peer counts once, whether or not it answers.
 type pooledTest struct {
-	first Draw
-	// isOpen says that answers to the first round may still come.
-	isStarted, isOpen bool
-	peers             []pooledPeer
+	first     Draw
+	isStarted bool
+	// openCount is the number of rounds to first whose answers may still come.
+	openCount int
+	peers     []pooledPeer
 	// hasChanged says that the test may have a new result.
 	hasChanged bool
 }
