@@ -107,7 +107,7 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 		counters.AdoptedAcceptances++
 	}
 	c.step.RecordStage(step.StageDecide, max(child.attachedAt, child.lockedAt))
-	c.decisionTime = c.step.Now - child.ArrivedAt
+	c.decisionTime = c.getWaitTime(child)
 	c.logAcceptance(child)
 	c.decideBlock(child)
 	return true

@@ -7,6 +7,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,8 +42,10 @@ type Chain struct {
 	rosterChangeHeight uint64
 	// decisionTime is how long the last decided block took from its arrival.
 	decisionTime time.Duration
-	changes      Changes
-	divergence   error
+	// maxDeferral is how long the schedule of rounds may leave a block without a pooled round.
+	maxDeferral time.Duration
+	changes     Changes
+	divergence  error
 }
 
 // Changes lists what has happened to the tree since the last TakeChanges.
@@ -124,12 +127,19 @@ func (c *Chain) GetRoster(node *Node) *roster.Roster {
 func (c *Chain) AwaitsRosterChange(parent *Node) bool { return parent.Height < c.rosterChangeHeight }
 
 // GetDecisionTime returns how long the last block took to be decided, or the oldest undecided one
-// has waited if that is longer.
+// has waited if that is longer. It signals congestion, so it leaves out the time for which rounds were deferred.
 func (c *Chain) GetDecisionTime() time.Duration {
 	if preferred := c.ListPreferred(); len(preferred) > 0 {
-		return max(c.decisionTime, c.step.Now-preferred[0].ArrivedAt)
+		return max(c.decisionTime, c.getWaitTime(preferred[0]))
 	}
 	return c.decisionTime
+}
+
+// SetMaxDeferral says for how long after a block's arrival the first round that pools tallies for it may be deferred.
+func (c *Chain) SetMaxDeferral(maxDeferral time.Duration) { c.maxDeferral = maxDeferral }
+
+func (c *Chain) getWaitTime(node *Node) time.Duration {
+	return c.step.Now - min(cmp.Or(node.pooledAt, c.step.Now), node.ArrivedAt+c.maxDeferral)
 }
 
 // GetDecisionAge returns a lower bound on how long ago height was decided here. It is 0 for an undecided height.

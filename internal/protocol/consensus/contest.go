@@ -13,6 +13,8 @@ import (
 type Contest struct {
 	Parent chain.Hash
 	Height uint64
+	// ParentInterval is the time between blocks that the parent advertises.
+	ParentInterval time.Duration
 	snow.Progress
 	// ChildCount is the number of held blocks. IsOwned says that the only one is the owned child.
 	ChildCount int
@@ -25,6 +27,7 @@ type Contest struct {
 
 func (c *Chain) describeContest(parent *Node) (contest Contest, isHeld bool) {
 	contest = Contest{Parent: parent.ID, Height: parent.Height + 1, UrgentHeight: c.findUrgentHeight(parent.Height + 1)}
+	contest.ParentInterval = time.Duration(parent.GetHeader().IntervalMs) * time.Millisecond
 	for _, node := range c.tree.undecided {
 		if node.Height != contest.Height || node.Block.Parent != parent.ID {
 			continue
@@ -59,6 +62,18 @@ func (c *Chain) DescribeNextContest() (contest Contest, isKnown bool) {
 	return contest, contest.ChildCount == 0 && contest.Height <= c.GetHorizon() && tip.GetHeader().Epoch == c.state.Epoch
 }
 
+// ListDecidedWithoutFirstRound returns the decided heights from firstHeight up at which the validator has locked, but drawn no sample.
+func (c *Chain) ListDecidedWithoutFirstRound(firstHeight uint64) (contests []*Contest) {
+	for height := firstHeight; height <= c.tree.root.Height; height++ {
+		if node := c.tree.findDecided(height); node != nil {
+			if progress := node.parentDecision.GetProgress(); progress.HasDurableLock && !progress.HasFirstRound {
+				contests = append(contests, &Contest{Parent: node.Block.Parent, Height: height, Progress: progress})
+			}
+		}
+	}
+	return contests
+}
+
 // AddFirstRound makes draw the first round in contest.
 func (c *Chain) AddFirstRound(contest *Contest, draw snow.Draw) {
 	c.tree.findDecision(contest.Parent, contest.Height).AddFirstRound(draw)
@@ -77,11 +92,18 @@ func (c *Chain) CloseFirstRound(parent chain.Hash, height uint64) {
 	}
 }
 
-// AddLaterRound pools the tallies of the peers in slots at each preferred height up to lastHeight.
-func (c *Chain) AddLaterRound(slots []roster.Slot, lastHeight uint64) {
+// AddLaterRound pools the tallies of the peers in slots at each preferred height up to lastHeight. Unless
+// startsTests, it leaves out the heights that have no first round.
+func (c *Chain) AddLaterRound(slots []roster.Slot, lastHeight uint64, startsTests bool) {
 	for _, parent := range c.tree.preferred {
-		if parent.Height < lastHeight {
-			parent.decision.AddLaterRound(slots)
+		if parent.Height >= lastHeight || !startsTests && !parent.decision.GetProgress().HasFirstRound {
+			continue
+		}
+		parent.decision.AddLaterRound(slots)
+		for _, node := range c.tree.undecided {
+			if node.Height == parent.Height+1 && node.pooledAt == 0 {
+				node.pooledAt = c.step.Now
+			}
 		}
 	}
 }

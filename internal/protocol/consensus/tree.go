@@ -43,7 +43,7 @@ type Node struct {
 	// for a while after that because slower peers still pool its tallies.
 	decision, parentDecision *snow.Decision
 
-	attachedAt, lockedAt, decidedAt time.Duration
+	attachedAt, lockedAt, pooledAt, decidedAt time.Duration
 }
 
 // GetHeader returns the block's header, or the zero Header for the root that New creates.

@@ -26,16 +26,16 @@ func (p *Poller) getStreamEnd() time.Duration {
 	return tip.ArrivedAt + p.peers.GetBlockInterval() + 2*p.step.Timing.LateBlockMargin + p.getLoadDelay()
 }
 
-// startEarlyRound starts the first round for the tip's child and for unstarted, if that child is expected.
+// startEarlyRound starts the first round for the tip's child and for unstarted, if that child is expected and is the node's turn.
 func (p *Poller) startEarlyRound(unstarted []*consensus.Contest) {
 	streamEnd := p.getStreamEnd()
 	next, isKnown := p.chain.DescribeNextContest()
-	if !isKnown || next.HasFirstRound || p.step.Now >= streamEnd || !p.schedule.budget.await(p.getRoundSize()) {
+	if !isKnown || next.HasFirstRound || p.step.Now >= streamEnd || !p.peers.HasTurn(p.getTurn(&next)) || !p.schedule.budget.await(p.getRoundSize()) {
 		return
 	}
 	awaited := p.newCondition(message.LockEvent, next.Height, ownedLockRoundTrips)
 	awaited.MaxHold += streamEnd - p.step.Now
-	draw := p.sendUniformRound(&round{awaited: awaited}, append(unstarted, &next))
+	draw := p.startFirstRound(&round{awaited: awaited}, append(unstarted, &next))
 	p.schedule.early = earlyRound{firstRound{next.Parent, next.Height}, draw, streamEnd}
 }
 

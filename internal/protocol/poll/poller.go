@@ -82,6 +82,9 @@ func (p *Poller) sendRound(r *round) {
 	}
 	p.schedule.budget.spend(len(slots))
 	query := p.buildQuery(r.stamp, r.awaited)
+	if len(r.firstOf) > 0 {
+		query.FromHeight = min(query.FromHeight, r.firstOf[0].height)
+	}
 	if p.step.Parameters.Evidence == chain.CountedEvidence {
 		query.Branch = p.buildBranch(p.chain.GetState().Height + 1)
 	}

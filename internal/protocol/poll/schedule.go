@@ -63,12 +63,17 @@ func (p *Poller) UsesGossip() bool { return p.schedule.usesGossip }
 // CanVote implements consensus.Policy.
 func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsSelfVoter(height) }
 
+// prefersSamples reports whether the network is large and steady enough for the node's own test to decide.
+func (p *Poller) prefersSamples() bool {
+	return !p.schedule.usesGossip && p.peers.GetSpan().Size >= minSampledRoster && p.step.Parameters.Evidence == chain.SampledEvidence
+}
+
 // GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
 // its time first.
 func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
 	networkHeight, _ := p.gates.GetNetworkHead()
-	isStraggler := networkHeight > contest.Height+2 || !p.gates.CanVote()
-	if isStraggler || p.schedule.usesGossip || p.peers.GetSpan().Size < minSampledRoster || p.step.Parameters.Evidence == chain.CountedEvidence {
+	isStraggler := networkHeight > contest.Height+2+p.getStaggerLag(contest) || !p.gates.CanVote()
+	if isStraggler || !p.prefersSamples() {
 		return 0
 	}
 	return p.getOverdueTime(contest)
@@ -87,7 +92,9 @@ func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
 		overdueAt += interval // The pooling round of the next height serves both.
 	}
 	if contest.UrgentHeight == 0 {
-		overdueAt += 2 * interval
+		overdueAt += time.Duration(2+p.getStaggerLag(contest)) * interval
+	} else if contest.IsOwned {
+		overdueAt += time.Duration(min(contest.UrgentHeight-contest.Height, 2+p.getStaggerLag(contest))) * interval
 	}
 	return overdueAt
 }
@@ -127,6 +134,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	s.contests = p.chain.AppendContests(s.contests[:0])
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
 	s.usesGossip = p.shouldGossip()
+	p.chain.SetMaxDeferral(p.getMaxDeferral())
 	if !p.startPreferenceRound() || !s.usesGossip && !p.startFirstRounds() {
 		return // The next queries are theirs.
 	}
@@ -137,7 +145,9 @@ func (p *Poller) StartRounds(hasWork bool) {
 	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
 	expectsBlock := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now < tip.ArrivedAt+3*interval
 	p.startGossipRound()
-	p.startPlainRound(hasWork || expectsBlock || p.gates.NeedsReports(), interval+p.step.Timing.LateBlockMargin)
+	// In a stream of blocks, the first rounds do the work of plain ones.
+	isStreaming := !s.usesGossip && !p.step.AwaitDeadline(p.getStreamEnd())
+	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), interval+p.step.Timing.LateBlockMargin)
 }
 
 // startPlainRound starts a uniform round that is not held, interval after the last one. Without work it
@@ -157,7 +167,7 @@ func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) peers
 	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
 	r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now
 	if held := p.schedule.contests; len(held) > 0 {
-		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), held[len(held)-1].Height)
+		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), held[len(held)-1].Height, false)
 	}
 	for _, contest := range contests {
 		p.chain.AddFirstRound(contest, draw.Restrict(contest.Height))
@@ -230,16 +240,17 @@ func (p *Poller) startFirstRounds() bool {
 			unstarted = append(unstarted, contest)
 		}
 	}
-	if len(unstarted) > 0 {
+	if len(unstarted) > 0 && !p.defersFirstRound(unstarted) {
 		if !s.budget.await(p.getRoundSize() + p.getReserve(1)) {
 			return false
 		}
 		last := unstarted[len(unstarted)-1]
-		p.sendUniformRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted)
+		p.startFirstRound(&round{awaited: p.newCondition(message.LockEvent, last.Height, getLockRoundTrips(last))}, unstarted)
+		unstarted = nil
 	}
-	p.startEarlyRound(nil)
+	p.startEarlyRound(unstarted)
 	for i := range slices.Backward(s.contests) {
-		if contest := &s.contests[i]; contest.UrgentHeight != 0 && contest.HasFirstRound {
+		if contest := &s.contests[i]; contest.UrgentHeight != 0 && (contest.HasFirstRound || contest.IsOwned) {
 			// In a small roster nothing waits for the test, and the count of an unowned block's locks is as fast.
 			if contest.IsOwned || p.peers.GetSpan().Size >= minSampledRoster {
 				p.startPoolingRound(contest)
@@ -260,14 +271,19 @@ func getLockRoundTrips(contest *consensus.Contest) float64 {
 
 // startPoolingRound asks peers of this site for their tallies, once for each height, if the budget allows.
 func (p *Poller) startPoolingRound(contest *consensus.Contest) {
-	s, size := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers
-	if contest.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+p.getReserve(2)) {
+	s, size, turn := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers, p.getTurn(contest)
+	reserve := p.getReserve(2)
+	if turn.Stride > 1 {
+		reserve = p.getRoundSize() // Peers rely on the node's next turn.
+	}
+	if contest.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+reserve) {
 		return
 	}
 	s.pooledHeight = contest.Height
-	slots, awaited := p.peers.DrawLocal(size), p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)
-	p.chain.AddLaterRound(slots, contest.Height)
-	p.sendRound(&round{slots: slots, awaited: awaited})
+	slots := p.peers.DrawLocalTurn(size, turn)
+	// The yearly bound allows for one new test at each height for every k queries.
+	p.chain.AddLaterRound(slots, contest.Height, len(slots) >= p.step.Parameters.SampleSize)
+	p.sendRound(&round{slots: slots, awaited: p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)})
 }
 
 // isDetectingFailures reports whether queries go unanswered while a block is due. Gossip then goes on

@@ -137,7 +137,7 @@ func (d *Decision) GetDecided() (chain.Hash, Basis) { return d.decided, d.basis 
 // AddFirstRound makes draw the validator's one first round. Later calls change nothing.
 func (d *Decision) AddFirstRound(draw Draw) {
 	if !d.test.isStarted {
-		d.test = pooledTest{first: draw, isStarted: true, openCount: 1}
+		d.test.first, d.test.isStarted, d.test.openCount, d.test.hasChanged = draw, true, 1, true
 	}
 }
 
@@ -147,7 +147,7 @@ func (d *Decision) ReopenFirstRound() { d.test.openCount++ }
 // CloseFirstRound notes that the first round, or its repetition, has ended.
 func (d *Decision) CloseFirstRound() { d.test.openCount-- }
 
-// AddLaterRound pools the tallies of the peers in slots, if the validator has a first round.
+// AddLaterRound pools the tallies of the peers in slots. Without a first round, the own tally counts as missing.
 // The caller has drawn them without regard to their tallies, and leaves itself out.
 func (d *Decision) AddLaterRound(slots []roster.Slot) { d.test.addRound(slots) }
 

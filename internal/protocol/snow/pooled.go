@@ -62,7 +62,7 @@ func (t *pooledTest) findPeer(slot roster.Slot) int {
 // addRound pools the tallies of slots, which exclude the validator itself.
 func (t *pooledTest) addRound(slots []roster.Slot) {
 	for _, slot := range slots {
-		if t.isStarted && len(t.peers) < maxPooledPeers && t.findPeer(slot) < 0 {
+		if len(t.peers) < maxPooledPeers && t.findPeer(slot) < 0 {
 			t.peers = append(t.peers, pooledPeer{slot: slot})
 		}
 	}
@@ -84,7 +84,7 @@ func (t *pooledTest) observeTally(slot roster.Slot, choice Choice, tally Tally) 
 
 // hasEvidence reports whether the e-value for choice reaches 1/epsilon after any of the rounds.
 func (t *pooledTest) hasEvidence(choice Choice, backers Set, quorumSize int, epsilon float64) bool {
-	if !t.isStarted {
+	if len(t.peers) == 0 {
 		return false
 	}
 	total, round := computePeerFactors(t.first.CountBackers(backers), quorumSize), logFactors{}

@@ -45,6 +45,8 @@ type Timing struct {
 	LateBlockMargin, MaxHoldTime time.Duration
 	// MinGossipInterval is the least time between gossip rounds, and SuspectProbeInterval that between queries to suspects.
 	MinGossipInterval, SuspectProbeInterval time.Duration
+	// MaxTurnInterval is the time between a validator's first rounds above which it has a turn at every second height, instead of every fourth.
+	MaxTurnInterval time.Duration
 	// AggregationDelay is how long an aggregator waits for more reports, unless it has its whole group's.
 	AggregationDelay time.Duration
 
@@ -79,7 +81,7 @@ func DefaultTiming() Timing {
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
 		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
-		AggregationDelay: 10 * time.Millisecond,
+		MaxTurnInterval: 400 * time.Millisecond, AggregationDelay: 10 * time.Millisecond,
 
 		// The relay.
 

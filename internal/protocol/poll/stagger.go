@@ -1,0 +1,61 @@
+package poll
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/peers"
+)
+
+// In a stream of owned blocks, a validator starts a first round only at every few heights, its turns, and that
+// one draw serves the heights since its last turn. A validator with a waiting client pools from the peers whose
+// turn it is. journal/early-and-staggered-rounds-proof.md has the rules that keep the error bound.
+const (
+	maxStride = 4
+	// A turn selects at least minTurnSize validators of a site, so that a pooling round finds enough of them.
+	minTurnSize = 20
+)
+
+// getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
+func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
+	stride := maxStride
+	if contest.ParentInterval*maxStride > p.step.Timing.MaxTurnInterval {
+		stride /= 2
+	}
+	for stride > 1 && (p.peers.GetSiteSize() < stride*minTurnSize || p.step.Parameters.Proposers > 1) {
+		stride /= 2
+	}
+	return peers.Turn{Height: contest.Height, Stride: uint64(stride)}
+}
+
+// getStaggerLag returns by how many heights turns delay the test of contest, if no client waits for it: up to one
+// stride for the own first round, and one for those of the pooled peers.
+func (p *Poller) getStaggerLag(contest *consensus.Contest) uint64 {
+	return 2 * (p.getTurn(contest).Stride - 1)
+}
+
+// getMaxDeferral returns for how long turns may delay the pooling for the first undecided height.
+func (p *Poller) getMaxDeferral() time.Duration {
+	if len(p.schedule.contests) == 0 || !p.prefersSamples() {
+		return 0
+	}
+	return time.Duration(p.getStaggerLag(&p.schedule.contests[0])) * p.peers.GetBlockInterval()
+}
+
+// defersFirstRound reports whether the first round in unstarted waits for the node's next turn.
+func (p *Poller) defersFirstRound(unstarted []*consensus.Contest) bool {
+	for _, contest := range unstarted {
+		if !contest.IsOwned || p.peers.HasTurn(p.getTurn(contest)) {
+			return false
+		}
+	}
+	return !p.step.AwaitDeadline(p.getStreamEnd())
+}
+
+// startFirstRound starts the first round in contests. It also serves the heights since the last turn that were
+// decided without one, since the peers that pool this turn need their tallies too.
+func (p *Poller) startFirstRound(r *round, contests []*consensus.Contest) peers.Draw {
+	last := contests[len(contests)-1]
+	firstHeight := last.Height - min(last.Height, p.getTurn(last).Stride) + 1
+	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), contests...))
+}
