@@ -24,7 +24,8 @@ import (
 //
 // journal/pooled-evidence.md has the measurements.
 const (
-	// extraPoolingPeers beyond k allow for peers that are late.
+	// A pooling round asks 2k peers, so that it need not wait for the slowest ones or their samples. If
+	// the budget is short, it asks at least extraPoolingPeers more than k.
 	extraPoolingPeers = 2
 	// A preference round asks two peers in each of three sites. It is no evidence, so it needs no more.
 	preferenceSize = 6
@@ -278,6 +279,9 @@ func (p *Poller) startPoolingRound(contest *consensus.Contest) {
 	}
 	if contest.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+reserve) {
 		return
+	}
+	if largeSize := 2 * p.step.Parameters.SampleSize; s.budget.has(largeSize + size + reserve) {
+		size = largeSize
 	}
 	s.pooledHeight = contest.Height
 	slots := p.peers.DrawLocalTurn(size, turn)
