@@ -14,7 +14,7 @@ import (
 
 const (
 	// handoverBlocks is how many blocks before a term's end the next term's candidates get ready.
-	handoverBlocks = 6
+	handoverBlocks = 12
 	// StandbyCount is the number of backups that keep ready to replace a proposer.
 	StandbyCount = 2
 )
@@ -63,7 +63,15 @@ func (v *View) GetNextRoles() *proposer.Roles {
 
 // GetBlockInterval returns the least time between blocks, as the tip advertises it.
 func (v *View) GetBlockInterval() time.Duration {
-	return max(proposer.BlockInterval, time.Duration(v.chain.GetTip().GetHeader().IntervalMs)*time.Millisecond)
+	return max(v.step.Timing.MinBlockInterval, cmp.Or(time.Duration(v.chain.GetTip().GetHeader().IntervalMs)*time.Millisecond, proposer.BlockInterval))
+}
+
+// GetMinBlockInterval returns the time between the heights of a network that has spare capacity.
+func (v *View) GetMinBlockInterval() time.Duration {
+	if v.step.Parameters.Proposers > 1 {
+		return proposer.RacingInterval
+	}
+	return v.step.Timing.MinBlockInterval
 }
 
 func (v *View) refreshRoles() {

@@ -103,7 +103,7 @@ func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
 // getLoadDelay returns how much later than usual peers get and verify a block, going by the interval
 // that the load has forced. Rounds that gave up too early would leave the decision to far more queries.
 func (p *Poller) getLoadDelay() time.Duration {
-	return max(p.peers.GetBlockInterval()-proposer.GetMinInterval(p.step.Parameters), 0)
+	return max(p.peers.GetBlockInterval()-p.peers.GetMinBlockInterval(), 0)
 }
 
 func (p *Poller) getRoundSize() int {
@@ -148,7 +148,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	p.startGossipRound()
 	// In a stream of blocks, the first rounds do the work of plain ones.
 	isStreaming := !s.usesGossip && !p.step.AwaitDeadline(p.getStreamEnd())
-	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), interval+p.step.Timing.LateBlockMargin)
+	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), max(interval+p.step.Timing.LateBlockMargin, p.step.Timing.MinPlainRoundInterval))
 }
 
 // startPlainRound starts a uniform round that is not held, interval after the last one. Without work it

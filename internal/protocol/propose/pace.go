@@ -6,6 +6,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -19,9 +20,14 @@ const (
 	minUndecidedTransfers, maxFullBlocks = 3 * minSizeLimit / 2, 4
 	// A block has room for one window of recent transfers, and for minSizeLimit however slow decisions are.
 	minSizeLimit = 4096
-	// The interval grows by intervalShare of the time by which decisions exceed half of their target, up to maxInterval.
+	// The interval grows by intervalShare of the time by which decisions exceed half of their target.
 	intervalShare = 0.75
-	maxInterval   = 400 * time.Millisecond
+	// The interval grows in proportion to the transfers a second, and reaches LoadedBlockInterval at loadedRate.
+	loadedRate = 25_000
+	// It also rises by intervalRise a block while over minFullShare of the validators have FullLoad, and does not fall while
+	// minHighShare have HighLoad. Both need minMediumShare with MediumLoad, so that a sick fifth alone delays nobody.
+	minMediumShare, minHighShare, minFullShare = 0.25, 0.05, 0.02
+	intervalRise, intervalFall                 = 4 * time.Millisecond, 2 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
 	// For catchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
@@ -63,21 +69,38 @@ func (p *Proposer) isResuming() bool {
 	}
 	timeout := proposer.IdleInterval
 	if preferred[0].Block.Flags.Has(chain.FlagOwned) {
-		timeout = maxInterval // This branch nearly always wins.
+		timeout = p.step.Timing.MaxBlockInterval // This branch nearly always wins.
 	}
 	return !p.step.AwaitDeadline(p.step.Now - quorumTime + timeout)
 }
 
 // getIntervalMs returns the interval that the child of parent advertises.
 func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
-	minInterval := proposer.GetMinInterval(p.step.Parameters)
+	minInterval := p.peers.GetMinBlockInterval()
 	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
 	excess := max(decisionTime-proposer.GetTargetDecisionTime(p.step.Parameters)/2, 0)
-	target := min(minInterval+time.Duration(intervalShare*float64(excess)), maxInterval)
-	if parent.Block != nil && len(parent.Block.Transfers) > p.step.Parameters.BlockTransfers*15/16 {
-		target = minInterval // A longer interval would not make the blocks any larger.
+	interval := max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond)
+	target := min(minInterval+time.Duration(intervalShare*float64(excess)), p.step.Timing.MaxBlockInterval)
+	if parent.Block != nil {
+		load := min(float64(len(parent.Block.Transfers))/interval.Seconds()/loadedRate, 1)
+		target = max(target, time.Duration(load*float64(p.step.Timing.LoadedBlockInterval)))
+		if len(parent.Block.Transfers) > p.step.Parameters.BlockTransfers*15/16 {
+			target = minInterval // A longer interval would not make the blocks any larger.
+		}
 	}
-	return uint16((3*max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond) + target).Milliseconds() / 4)
+	return uint16(max((3*interval+target)/4, p.getIntervalForCPU(interval)).Milliseconds())
+}
+
+// getIntervalForCPU returns the least interval that the validators' machines allow after interval. The busiest
+// machines saturate long before the quorum's decisions slow down. It moves in small steps, since loads are a second old.
+func (p *Proposer) getIntervalForCPU(interval time.Duration) time.Duration {
+	switch isBusy := p.peers.GetLoadShare(liveness.MediumLoad) > minMediumShare; {
+	case isBusy && p.peers.GetLoadShare(liveness.FullLoad) > minFullShare:
+		interval += intervalRise
+	case !isBusy || p.peers.GetLoadShare(liveness.HighLoad) <= minHighShare:
+		interval -= intervalFall
+	}
+	return min(interval, p.step.Timing.LoadedBlockInterval)
 }
 
 // estimateWindow returns the number of undecided transfers at which a block is decided in the target

@@ -1,12 +1,15 @@
 package propose
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
 
@@ -30,11 +33,11 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		transferCount                      int
 		expectedIntervalMs, expectedTarget int
 	}{
-		{150 * time.Millisecond, 1000, 100, 8709},
-		{50 * time.Millisecond, 1000, 100, chain.DefaultBlockTransfers},
-		{400 * time.Millisecond, 1000, 137, 2000},
-		{400 * time.Millisecond, chain.DefaultBlockTransfers, 100, 5000 - chain.DefaultBlockTransfers},
-		{1600 * time.Millisecond, 1000, 175, 5000/8 - 1000},
+		{150 * time.Millisecond, 1000, 67, 8709},
+		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
+		{400 * time.Millisecond, 1000, 87, 2000},
+		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 5000 - chain.DefaultBlockTransfers},
+		{1600 * time.Millisecond, 1000, 137, 5000/8 - 1000},
 	} {
 		v, p := newPacedProposer(t)
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 5000})}))
@@ -42,6 +45,42 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		v.PassTime(test.decisionTime, 9)
 		require.EqualValues(t, test.expectedIntervalMs, p.getIntervalMs(tip))
 		require.Equal(t, test.expectedTarget, p.getTargetSize())
+	}
+}
+
+// settleInterval returns the interval that blocks reach from startMs, at transferRate transfers a second.
+func settleInterval(p *Proposer, startMs uint16, transferRate int) uint16 {
+	for range 100 {
+		header := chain.Header{IntervalMs: startMs}
+		startMs = p.getIntervalMs(&consensus.Node{Block: &chain.Block{Header: header, Transfers: make([]chain.Transfer, transferRate*int(startMs)/1000)}})
+	}
+	return startMs
+}
+
+func TestIntervalRisesWithTheRateOfTransfers(t *testing.T) {
+	_, p := newPacedProposer(t)
+	for transferRate, expectedMs := range map[int]int{100: 50, 5000: 50, 15_000: 90, 30_000: 150, 50_000: 150} {
+		require.InDelta(t, expectedMs, settleInterval(p, 50, transferRate), 4, "at %d transfers/s", transferRate)
+	}
+}
+
+func TestIntervalFollowsTheLoadOfTheMachines(t *testing.T) {
+	for name, test := range map[string]struct {
+		mediumCount, highCount, fullCount int
+		expectedMs                        uint16
+	}{
+		"some are saturated":        {50, 10, 5, 150},
+		"some have little to spare": {50, 10, 0, 100},
+		"all have enough to spare":  {90, 0, 0, 50},
+		"only a fifth is saturated": {0, 0, 20, 50},
+	} {
+		v := parttest.New(t, 100)
+		segment := []byte{0, 0}
+		for load, count := range []int{liveness.MediumLoad: test.mediumCount, liveness.HighLoad: test.highCount, liveness.FullLoad: test.fullCount} {
+			segment = append(segment, bytes.Repeat([]byte{0, liveness.BeatIncrement + byte(load)}, count)...)
+		}
+		v.Peers.MergeHeartbeats(segment)
+		require.Equal(t, test.expectedMs, settleInterval(New(v.Context, Parts{Chain: v.Chain, Peers: v.Peers}), 100, 5000), name)
 	}
 }
 
@@ -62,7 +101,7 @@ func TestProposalsWaitBrieflyForTheBlocksFromBeforeAStall(t *testing.T) {
 	v.PassTime(10*time.Second, 3)
 	v.PassTime(100*time.Millisecond, 9)
 	require.True(t, p.isResuming())
-	require.EqualValues(t, 100, p.getIntervalMs(tip), "the stall was no overload")
+	require.EqualValues(t, 50, p.getIntervalMs(tip), "the stall was no overload")
 	require.Zero(t, p.getTargetSize())
 	v.PassTime(time.Second, 9)
 	require.False(t, p.isResuming())

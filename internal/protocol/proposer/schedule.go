@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// BlockInterval is the least time between a proposer's blocks, and RacingInterval that between
-	// the heights of a race, each of which takes about twice as many queries.
+	// BlockInterval is the time between blocks after one that advertises none, and RacingInterval the
+	// least time between the heights of a race, each of which takes far more queries.
 	BlockInterval, RacingInterval = 100 * time.Millisecond, 210 * time.Millisecond
 	// IdleInterval is the time between empty blocks.
 	IdleInterval = time.Second
@@ -31,14 +31,6 @@ const (
 	// site has 2 to maxCollectors collectors, which balances their fan-in against the proposer's.
 	maxDirectSiteSize, maxCollectors = 16, 8
 )
-
-// GetMinInterval returns the time between the heights of a network that is not congested.
-func GetMinInterval(parameters *chain.Parameters) time.Duration {
-	if parameters.Proposers > 1 {
-		return RacingInterval
-	}
-	return BlockInterval
-}
 
 // GetTargetDecisionTime returns the time from a block's arrival to its decision above which the
 // network counts as congested.
@@ -54,7 +46,7 @@ func GetTermLength(parameters *chain.Parameters) uint64 {
 	if parameters.ShortTerms {
 		return 4
 	}
-	return 64
+	return 128
 }
 
 // Roles are the assignments for one height, as one node sees them.

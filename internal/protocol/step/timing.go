@@ -47,6 +47,10 @@ type Timing struct {
 	MinGossipInterval, SuspectProbeInterval time.Duration
 	// MaxTurnInterval is the time between a validator's first rounds above which it has a turn at every second height, instead of every fourth.
 	MaxTurnInterval time.Duration
+	// MinPlainRoundInterval is the least time between the rounds that look for a block that is late.
+	MinPlainRoundInterval time.Duration
+	// The time between blocks rises from MinBlockInterval to LoadedBlockInterval with the load, and to MaxBlockInterval under congestion.
+	MinBlockInterval, LoadedBlockInterval, MaxBlockInterval time.Duration
 	// AggregationDelay is how long an aggregator waits for more reports, unless it has its whole group's.
 	AggregationDelay time.Duration
 
@@ -81,7 +85,9 @@ func DefaultTiming() Timing {
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
 		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
-		MaxTurnInterval: 400 * time.Millisecond, AggregationDelay: 10 * time.Millisecond,
+		MaxTurnInterval: 320 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond,
+		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
+		AggregationDelay: 10 * time.Millisecond,
 
 		// The relay.
 
