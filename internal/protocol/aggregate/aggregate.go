@@ -30,7 +30,7 @@ const (
 	// maxCounts caps the counts, past which the oldest is dropped, and maxChildren the children of one.
 	maxCounts, maxChildren = 128, 16
 	// keptHeights is how many decided heights keep their counts, for slower peers.
-	keptHeights = 2
+	keptHeights = 4
 )
 
 // key names one count. Its Child is zero.
@@ -109,7 +109,12 @@ func (a *Aggregator) ensureCount(claim message.Claim) *count {
 
 // Report starts to count a claim that this validator has durably backed.
 func (a *Aggregator) Report(claim message.Claim) {
-	if c := a.ensureCount(claim); c != nil && c.winner == nil {
+	switch c := a.ensureCount(claim); {
+	case c == nil:
+	case c.winner != nil: // The result may have come before the block's parent.
+		claim.Child = c.winner.id
+		a.chain.AddBackers(claim, c.winner.backers)
+	default:
 		c.ownChild, c.retryAt = claim.Child, a.step.Now+a.peers.GetAnswerTimeout()
 		a.sendReport(c, 0)
 	}

@@ -191,7 +191,7 @@ func (e *Engine) applyChanges() {
 	e.proposer.NoteChanges(&changes)
 	e.peers.Refresh()
 	for _, backing := range changes.Backed {
-		if !backing.IsOwned || e.poller.UsesGossip() {
+		if !backing.IsOwned || e.poller.CountsOwnedLocks() {
 			e.aggregator.Report(backing.Claim)
 		}
 	}

@@ -36,6 +36,8 @@ const (
 	maxSampleFactor, maxLossShare = 1.25, 0.12
 	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
 	minSampledRoster = 500
+	// In a roster of up to maxDirectRoster, the query rate affords a round of everybody for every block.
+	maxDirectRoster = 5
 	// A peer may lock an owned block ownedLockRoundTrips after that has arrived here.
 	ownedLockRoundTrips = 1.25
 )
@@ -57,9 +59,6 @@ func (p *Poller) Start() {
 	now := p.step.Now
 	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap}
 }
-
-// UsesGossip reports whether counting has taken the place of sampling.
-func (p *Poller) UsesGossip() bool { return p.schedule.usesGossip }
 
 // CanVote implements consensus.Policy.
 func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsSelfVoter(height) }
@@ -252,8 +251,8 @@ func (p *Poller) startFirstRounds() bool {
 	p.startEarlyRound(unstarted)
 	for i := range slices.Backward(s.contests) {
 		if contest := &s.contests[i]; contest.UrgentHeight != 0 && (contest.HasFirstRound || contest.IsOwned) {
-			// In a small roster nothing waits for the test, and the count of an unowned block's locks is as fast.
-			if contest.IsOwned || p.peers.GetSpan().Size >= minSampledRoster {
+			// In a small roster nothing waits for the test, and the count of the locks is faster.
+			if p.peers.GetSpan().Size >= minSampledRoster {
 				p.startPoolingRound(contest)
 			}
 			break
