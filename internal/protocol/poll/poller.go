@@ -29,6 +29,9 @@ type round struct {
 	// isRepresentative says that the sample mirrors the roster, and that Snowball has yet to count its opinions.
 	isRepresentative bool
 	firstOf          []firstRound
+	// isWatched says that a late answer to this uniform round causes a follow-up round. Answers are late from lateAt, unless that is 0.
+	isWatched bool
+	lateAt    time.Duration
 
 	stamp uint64
 	// Answers that were not held are back by expectedAt.
@@ -180,6 +183,9 @@ func (p *Poller) ObserveSelf() {
 func (p *Poller) CloseRounds() {
 	p.open = slices.DeleteFunc(p.open, func(r *round) bool {
 		isComplete, isLate := len(r.answered) == len(r.slots), p.step.AwaitDeadline(r.deadline)
+		if r.isWatched && !isComplete {
+			p.watchRound(r)
+		}
 		if r.isRepresentative && (isLate || p.canTally(r)) {
 			r.isRepresentative = false
 			p.chain.TallyPreferences(r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)

@@ -50,6 +50,8 @@ type schedule struct {
 	pooledHeight uint64
 	contests     []consensus.Contest
 	usesGossip   bool
+	// needsFollowUp says that an answer has been late in a uniform round.
+	needsFollowUp bool
 	// early is the latest early round, until its block arrives.
 	early earlyRound
 }
@@ -147,6 +149,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	p.startGossipRound()
 	// In a stream of blocks, the first rounds do the work of plain ones.
 	isStreaming := !s.usesGossip && !p.step.AwaitDeadline(p.getStreamEnd())
+	p.startFollowUpRound(isStreaming)
 	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), max(interval+p.step.Timing.LateBlockMargin, p.step.Timing.MinPlainRoundInterval))
 }
 
@@ -165,7 +168,7 @@ func (p *Poller) startPlainRound(hasWork bool, interval time.Duration) {
 // sendUniformRound sends r to a uniform sample, as the first round in contests.
 func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) peers.Draw {
 	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
-	r.slots, p.schedule.lastRoundAt = draw.Slots, p.step.Now
+	r.slots, r.isWatched, p.schedule.lastRoundAt = draw.Slots, true, p.step.Now
 	if held := p.schedule.contests; len(held) > 0 {
 		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), held[len(held)-1].Height, false)
 	}

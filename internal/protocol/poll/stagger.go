@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -67,4 +68,26 @@ func (p *Poller) startFirstRound(r *round, contests []*consensus.Contest) peers.
 	last := contests[len(contests)-1]
 	firstHeight := last.Height - min(last.Height, p.getTurn(last).Stride) + 1
 	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), contests...))
+}
+
+// watchRound asks for a follow-up round once an answer to r is late.
+func (p *Poller) watchRound(r *round) {
+	if r.lateAt == 0 && r.awaited.Event == message.NoEvent {
+		r.lateAt = r.expectedAt
+	} else if r.lateAt == 0 && p.chain.HasReached(r.awaited) {
+		r.lateAt = p.step.Now + p.peers.GetRoundTrip() + p.step.Timing.LateBlockMargin/2 + p.getLoadDelay()
+	}
+	if r.lateAt != 0 && p.step.AwaitDeadline(r.lateAt) {
+		r.isWatched, p.schedule.needsFollowUp = false, true
+	}
+}
+
+// startFollowUpRound sends a plain round between turns. A suspicion rests on a number of queries, so turns
+// alone would detect failures slowly. While many peers are silent, each such round causes the next.
+func (p *Poller) startFollowUpRound(isStreaming bool) {
+	s := &p.schedule
+	if s.needsFollowUp && isStreaming && s.budget.has(2*p.getRoundSize()) {
+		p.sendUniformRound(&round{isRepresentative: true}, nil)
+	}
+	s.needsFollowUp = false
 }
