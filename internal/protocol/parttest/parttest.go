@@ -42,9 +42,14 @@ func New(t testing.TB, rosterSize int) *Validator { return NewWithID(t, rosterSi
 
 // NewWithID is New for the validator with this ID, whatever its rank, unless id is 0.
 func NewWithID(t testing.TB, rosterSize int, id chain.ValidatorID) *Validator {
+	return NewInSites(t, rosterSize, 3, id)
+}
+
+// NewInSites is NewWithID for a network of siteCount sites, between which the slots alternate.
+func NewInSites(t testing.TB, rosterSize, siteCount int, id chain.ValidatorID) *Validator {
 	validators := make([]chain.Validator, rosterSize)
 	for i := range validators {
-		validators[i] = chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%3)}
+		validators[i] = chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%siteCount)}
 	}
 	accounts := make(chain.Accounts, AccountCount*chain.AccountSize)
 	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, validators)

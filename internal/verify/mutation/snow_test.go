@@ -99,3 +99,51 @@ var evidenceBugs = []plantedBug{
 		"protocol/snow", "TestFactorsHaveAMean", "in a roster of",
 	},
 }
+
+// staggerBugs each break a rule of early and staggered rounds.
+var staggerBugs = []plantedBug{
+	{
+		"stagger: asking other peers after an early round has expired", "protocol/poll/early.go",
+		"slots: early.draw.Slots,", "slots: p.peers.DrawUniform(len(early.draw.Slots)).Slots,",
+		"protocol/poll", "TestLateBlockIsAskedOfTheSamePeers", "a second draw",
+	},
+	{
+		"stagger: reading the population size when the block arrives", "protocol/consensus/contest.go",
+		"stance := c.tree.findPreferredDecision(height).GetStance()",
+		"stance := c.tree.findPreferredDecision(height).GetStance(); stance.LockTally.PopulationSize = uint16(c.state.Roster.GetSize(height))",
+		"protocol/poll", "TestEarlyDrawKeepsItsPopulationSize", "the population of the draw",
+	},
+	{
+		"stagger: drawing early from the roster of an earlier epoch", "protocol/consensus/contest.go",
+		" && tip.GetHeader().Epoch == c.state.Epoch", "",
+		"protocol/poll", "TestNoEarlyDrawPrecedesTheRosterOfANewEpoch", "from the old roster",
+	},
+	{
+		"stagger: drawing early above the horizon", "protocol/peers/draw.go",
+		"if height > d.horizon {", "if false {",
+		"protocol/peers", "TestDrawIsEmptyAboveTheHorizon", "above the horizon",
+	},
+	{
+		"stagger: combining a peer's tallies of two heights", "protocol/consensus/contest.go",
+		"decision.Observe(slot, &branch.Stances[i])",
+		"stance, other := branch.Stances[i], branch.Stances[(i+1)%len(branch.Stances)].LockTally; " +
+			"stance.LockTally.Size += other.Size; stance.LockTally.BackerCount += other.BackerCount; decision.Observe(slot, &stance)",
+		"protocol/poll", "TestPoolingNeedsTwelveOfTwentyTallies", "decided on eleven draws",
+	},
+	{
+		"stagger: omitting the pooled peers that have not answered", "protocol/snow/pooled.go",
+		"factors[i] = hedge(w.absence, factors[i])", "factors[i] = max(hedge(w.absence, factors[i]), 0)",
+		"protocol/poll", "TestPoolingNeedsTwelveOfTwentyTallies", "decided on eleven draws",
+	},
+	{
+		"stagger: pooling the validator's own tally", "protocol/peers/turns.go",
+		" && !v.IsSelf(member.Slot) {", " {",
+		"protocol/peers", "TestTurnsDivideEachSiteEvenly", "the other samplers",
+	},
+	{
+		"stagger: taking turns by slot", "protocol/peers/turns.go",
+		"turn.includes(slices.IndexFunc(v.topology.LocalSite, func(member relay.Member) bool { return v.IsSelf(member.Slot) }))",
+		"turn.includes(int(v.selfSlot)) && !slices.Contains([]relay.Member{}, relay.Member{})",
+		"protocol/peers", "TestTurnsDivideEachSiteEvenly", "uneven turns",
+	},
+}

@@ -26,3 +26,16 @@ func TestBackersJustBelowAQuorumWaitForASlowDisk(t *testing.T) {
 		require.Greater(t, c.checker.acknowledgedHeight, height)
 	})
 }
+
+func TestLargeRosterAcceptsOnItsOwnSamplesWithFewQueries(t *testing.T) {
+	t.Parallel()
+	options := newLoadOptions()
+	options.NodeCount, options.Rate, options.SpreadsClients, options.CostScale, options.Duration = 504, 100, false, 0.5, time.Second
+	report, counters := runLoad(t, options), map[string]float64{}
+	for _, counter := range report.Counters {
+		counters[counter.Name] = counter.Value
+	}
+	require.Zero(t, report.Pending)
+	require.Greater(t, counters["SampledAcceptances"], 4*(counters["CountedAcceptances"]+counters["AdoptedAcceptances"]))
+	require.Less(t, counters["Queries"]/counters["SampledAcceptances"], float64(options.Parameters.SampleSize)/2, "queries for each acceptance")
+}
