@@ -244,3 +244,12 @@ func TestOverdrawnLedgerOfVersion1LoadsWholeAndKeepsEveryGuarantee(t *testing.T)
 		t.Errorf("the outcomes are %v, expected %v and a waiting one", outcomes, expected)
 	}
 }
+
+// useNonces commits unused nonces without any cap on gaps.
+func (l *Ledger) useNonces(keys ...chain.NonceKey) {
+	overlay := l.NewOverlay(nil, Rules{Pay: payAmount, MaxAccountGaps: math.MaxInt, MaxSharedGaps: math.MaxInt}, len(keys))
+	for _, key := range keys {
+		overlay.Apply(chain.Payment{From: key.Account, To: key.Account, Nonce: key.Nonce})
+	}
+	l.Commit(overlay)
+}

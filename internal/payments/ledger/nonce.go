@@ -31,60 +31,59 @@ const maxNonce = math.MaxUint64
 func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts[index].nextNonce }
 
 // GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
-func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState { return l.findNonceRange(key).state }
-
-// findNonceRange returns a range that contains key. An unused one is as long as possible. Nonces
-// outside l.ranges are used if they are below the account's next nonce, and unused otherwise.
-func (l *Ledger) findNonceRange(key chain.NonceKey) nonceRange {
+func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState {
 	nextNonce := l.GetNextNonce(key.Account)
-	if key.Nonce < nextNonce || key.Nonce == maxNonce {
+	// Nonces outside l.ranges are used if they are below the account's next nonce, and unused otherwise.
+	if key.Nonce == maxNonce || key.Nonce < nextNonce && (l.ranges.hasExpiredRanges || l.ranges.gapCounts.getCount(key.Account) > 0) {
 		if stored, found := l.ranges.ranges.findFloor(getSearchKey(key)); found && stored.contains(key) {
-			return stored
+			return stored.state
 		}
 	}
 	if key.Nonce < nextNonce {
-		return nonceRange{account: key.Account, state: NonceUsed, first: key.Nonce, last: key.Nonce}
+		return NonceUsed
 	}
-	return nonceRange{account: key.Account, state: NonceUnused, first: nextNonce, last: maxNonce}
+	return NonceUnused
 }
 
-// useNonces marks each nonce as used, unless it is used or expired. It applies no cap on gaps, so
-// their order does not matter. Those out of sequence are sorted, so that each chunk is rewritten once.
-func (l *Ledger) useNonces(keys ...chain.NonceKey) {
-	var scattered []nonceRange
-	for _, key := range keys {
-		if nextNonce := &l.accounts[key.Account].nextNonce; key.Nonce == *nextNonce && key.Nonce != maxNonce {
-			*nextNonce++
-		} else {
-			scattered = append(scattered, getSearchKey(key))
+// useRuns marks disjoint runs of unused nonces as used. It sorts them, so that each chunk is rewritten once.
+// The caller updates the counts of gaps.
+func (l *Ledger) useRuns(runs []nonceRange) {
+	slices.SortFunc(runs, compareRanges)
+	var remaining, merged []nonceRange
+	for len(runs) > 0 {
+		draft := l.ranges.ranges.openChunk(runs[0])
+		remaining, merged = draft.ranges, merged[:0]
+		for ; len(runs) > 0 && draft.covers(runs[0]); runs = runs[1:] {
+			for ; len(remaining) > 0 && compareRanges(remaining[0], runs[0]) <= 0; remaining = remaining[1:] {
+				merged = append(merged, remaining[0])
+			}
+			merged = l.useRun(merged, runs[0])
 		}
-	}
-	slices.SortFunc(scattered, compareRanges)
-	for len(scattered) > 0 {
-		draft := l.ranges.ranges.openChunk(scattered[0])
-		for ; len(scattered) > 0 && draft.covers(scattered[0]); scattered = scattered[1:] {
-			l.useScatteredNonce(&draft, chain.NonceKey{Account: scattered[0].account, Nonce: scattered[0].first})
-		}
+		merged = append(merged, remaining...)
+		draft.ranges = merged
 		l.ranges.ranges.storeChunk(draft)
 	}
 }
 
-func (l *Ledger) useScatteredNonce(draft *chunkDraft, key chain.NonceKey) {
-	nextNonce := &l.accounts[key.Account].nextNonce
-	if stored, found := draft.findFloor(getSearchKey(key)); found && stored.contains(key) {
-		if stored.state == NonceUnused {
-			l.ranges.splitGap(draft, stored, key.Nonce)
+// useRun applies run to ranges, which end with the last one that starts at or before it.
+func (l *Ledger) useRun(ranges []nonceRange, run nonceRange) []nonceRange {
+	nextNonce := &l.accounts[run.account].nextNonce
+	if run.first < *nextNonce {
+		gap := ranges[len(ranges)-1]
+		if ranges = ranges[:len(ranges)-1]; run.first > gap.first {
+			ranges = append(ranges, nonceRange{account: run.account, first: gap.first, last: run.first - 1})
 		}
-		return
+		if run.last < gap.last {
+			ranges = append(ranges, nonceRange{account: run.account, first: run.last + 1, last: gap.last})
+		}
+	} else if run.first > *nextNonce {
+		ranges = append(ranges, nonceRange{account: run.account, first: *nextNonce, last: run.first - 1})
 	}
-	if key.Nonce > *nextNonce {
-		draft.insert(nonceRange{account: key.Account, state: NonceUnused, first: *nextNonce, last: key.Nonce - 1})
-		l.ranges.addToGapCount(key.Account, 1)
+	if run.last == maxNonce {
+		ranges = append(ranges, nonceRange{account: run.account, state: NonceUsed, first: maxNonce, last: maxNonce})
 	}
-	if key.Nonce == maxNonce {
-		draft.insert(nonceRange{account: key.Account, state: NonceUsed, first: maxNonce, last: maxNonce})
-	}
-	*nextNonce = max(*nextNonce, getSuccessor(key.Nonce))
+	*nextNonce = max(*nextNonce, getSuccessor(run.last))
+	return ranges
 }
 
 // getSuccessor returns nonce+1, saturated at maxNonce.

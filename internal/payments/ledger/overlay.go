@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -18,30 +20,40 @@ type Overlay struct {
 	base   *Ledger
 	parent *Overlay
 	rules  Rules
-
-	// changes holds the accounts that this block changed, and indexes their positions in it.
-	changes []changedAccount
-	indexes positionTable
-	// usedKeys lists the nonces that this block used, in order. scatteredKeys has one bit for each of
-	// those that lie outside their account's run.
-	usedKeys      []chain.NonceKey
-	scatteredKeys map[nonceWord]uint64
-	totals        gapTotals
+	overlayBuffers
+	totals gapTotals
 	// flattened, if set, replaces base and every ancestor. See flatten.
 	flattened *Ledger
 
-	// prefetchSum keeps the compiler from removing the loads of a prefetch.
-	prefetchSum uint64
-	current     chain.Payment
-	effects     []byte
+	// current is the payment that is being executed. sender and receiver are the positions of its accounts
+	// in changes, while isExecuting is set.
+	current          chain.Payment
+	sender, receiver uint32
+	isExecuting      bool
 }
+
+// overlayBuffers is the memory that a committed Overlay passes on to a new one.
+type overlayBuffers struct {
+	// changes holds the accounts that this block names, and indexes their positions in it.
+	changes []changedAccount
+	indexes positionTable
+	// words holds the nonces around those that this block used out of sequence, and wordPositions their positions in it.
+	words         []changedWord
+	wordPositions map[nonceWord]int32
+	// positions has those of each transfer's sender and receiver, for the last call of Prefetch.
+	positions [][2]uint32
+	runs      []nonceRange
+	effects   []byte
+}
+
+var spareBuffers sync.Pool
 
 type changedAccount struct {
 	account
 	// runStart is the first of the consecutive nonces below nextNonce that this block used.
 	runStart uint64
 	index    uint32
-	// gapCount is unknownGapCount until a transfer needs it.
+	// gapCount is unknownGapCount until this block changes it.
 	gapCount int32
 }
 
@@ -50,10 +62,23 @@ const unknownGapCount = -1
 // NewOverlay returns an empty overlay on parent, which is uncommitted, or on l if parent is nil.
 // It reserves room for transferCount transfers.
 func (l *Ledger) NewOverlay(parent *Overlay, rules Rules, transferCount int) *Overlay {
-	view := l.buildView(parent, rules)
-	view.changes, view.indexes = make([]changedAccount, 0, transferCount), newPositionTable(transferCount)
-	view.usedKeys, view.effects = make([]chain.NonceKey, 0, transferCount), make([]byte, 0, transferCount*effectSize)
-	return &view
+	overlay := l.buildView(parent, rules)
+	if transferCount == 0 {
+		return &overlay
+	}
+	if spare, isFound := spareBuffers.Get().(*overlayBuffers); isFound {
+		overlay.overlayBuffers = *spare
+	}
+	overlay.reset(2 * transferCount)
+	overlay.effects = slices.Grow(overlay.effects[:0], transferCount*effectSize)
+	return &overlay
+}
+
+// reset forgets all changes, and reserves room for those of accountCount accounts.
+func (b *overlayBuffers) reset(accountCount int) {
+	b.changes, b.words = slices.Grow(b.changes[:0], accountCount), b.words[:0]
+	b.indexes.reset(accountCount)
+	clear(b.wordPositions)
 }
 
 // buildView returns an empty overlay that can only be read.
@@ -68,21 +93,41 @@ func (l *Ledger) buildView(parent *Overlay, rules Rules) Overlay {
 // Commit writes an overlay whose ancestors are committed to l, and empties it.
 func (l *Ledger) Commit(overlay *Overlay) {
 	overlay.writeTo(l)
+	if cap(overlay.changes) > 0 {
+		spareBuffers.Put(new(overlay.overlayBuffers))
+	}
 	*overlay = Overlay{}
 }
 
 func (o *Overlay) writeTo(target *Ledger) {
-	if o.flattened != nil && o.flattened != target {
+	if o.base == nil { // It is committed.
+		return
+	} else if o.flattened != nil && o.flattened != target {
 		*target = *o.flattened.Clone()
 	}
 	target.registry.mutex.Lock()
 	defer target.registry.mutex.Unlock()
 	target.registry.saveAccounts(o.changes)
+	o.runs = o.runs[:0]
 	for i := range o.changes {
-		target.setBalance(int(o.changes[i].index), o.changes[i].balance)
-		target.pageVersions[o.changes[i].index/pageLength] = target.version
+		change := &o.changes[i]
+		stored := &target.accounts[change.index]
+		target.addToSupply(stored.balance, change.balance)
+		stored.balance, target.pageVersions[change.index/pageLength] = change.balance, target.version
+		if change.runStart == stored.nextNonce {
+			stored.nextNonce = change.nextNonce
+		} else if change.runStart < change.nextNonce {
+			o.runs = append(o.runs, nonceRange{account: change.index, first: change.runStart, last: change.nextNonce - 1})
+		}
+		if change.gapCount != unknownGapCount {
+			target.ranges.gapCounts.setCount(change.index, int(change.gapCount))
+		}
 	}
-	target.useNonces(o.usedKeys...)
+	for i := range o.words {
+		o.runs = o.words[i].appendRuns(o.runs)
+	}
+	target.useRuns(o.runs)
+	target.ranges.totals = o.totals
 }
 
 // findChange calls visit with each layer's change of the account at index, newest first, until it
@@ -92,6 +137,16 @@ func (o *Overlay) findChange(index uint32, visit func(*Overlay, *changedAccount)
 		if position, found := layer.indexes.find(index); found && visit(layer, &layer.changes[position]) {
 			return nil
 		}
+		if layer.flattened != nil {
+			return layer.flattened
+		}
+	}
+	return o.base
+}
+
+// getBase returns the ledger below all layers.
+func (o *Overlay) getBase() *Ledger {
+	for layer := o; layer != nil; layer = layer.parent {
 		if layer.flattened != nil {
 			return layer.flattened
 		}
@@ -109,64 +164,128 @@ func (o *Overlay) getAccount(index uint32) (value account) {
 	return value
 }
 
-// getWritable returns a pointer that is valid until the next call.
-func (o *Overlay) getWritable(index uint32) *changedAccount {
+// loadAccount returns the position of the account at index in o.changes.
+func (o *Overlay) loadAccount(index uint32) (position uint32) {
 	position, found := o.indexes.find(index)
 	if !found {
 		value := o.getAccount(index)
-		position = o.indexes.add(index)
+		position = o.indexes.findOrAdd(index)
 		o.changes = append(o.changes, changedAccount{account: value, runStart: value.nextNonce, index: index, gapCount: unknownGapCount})
 	}
+	return position
+}
+
+// getWritable returns a pointer that is valid until the next call.
+func (o *Overlay) getWritable(index uint32) *changedAccount {
+	switch {
+	case o.isExecuting && index == o.current.From:
+		return &o.changes[o.sender]
+	case o.isExecuting && index == o.current.To:
+		return &o.changes[o.receiver]
+	}
+	position := o.loadAccount(index)
 	return &o.changes[position]
 }
 
 // GetBalance returns the balance of the account at index.
-func (o *Overlay) GetBalance(index uint32) uint64 { return o.getAccount(index).balance }
+func (o *Overlay) GetBalance(index uint32) uint64 {
+	if o.isExecuting && index == o.current.From {
+		return o.changes[o.sender].balance
+	}
+	return o.getAccount(index).balance
+}
 
 // SetBalance sets the balance of the account at index.
 func (o *Overlay) SetBalance(index uint32, balance uint64) {
-	o.getWritable(index).balance = balance
-	if index != o.current.From && index != o.current.To {
-		o.effects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(o.effects, index), balance)
+	o.setBalance(o.getWritable(index), balance)
+}
+
+func (o *Overlay) setBalance(change *changedAccount, balance uint64) {
+	if change.balance = balance; change.index != o.current.From && change.index != o.current.To {
+		o.effects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(o.effects, change.index), balance)
 	}
 }
 
 // MoveFunds moves amount, which the balance of from must cover, to the account to.
 func (o *Overlay) MoveFunds(from, to uint32, amount uint64) {
-	o.SetBalance(from, o.getWritable(from).balance-amount)
-	balance := o.getWritable(to).balance + amount
-	if balance < amount {
+	source := o.getWritable(from)
+	o.setBalance(source, source.balance-amount)
+	target := o.getWritable(to)
+	if target.balance+amount < amount {
 		panic("ledger: a balance overflowed, so the total supply exceeds 2^64-1")
 	}
-	o.SetBalance(to, balance)
+	o.setBalance(target, target.balance+amount)
 }
 
-// Prefetch loads the accounts of transfers into the processor's cache. In a loop of their own the
+// Prefetch loads the accounts of transfers into the overlay. In a loop of their own the cache
 // misses overlap, whereas execution would wait for each in turn.
 func (o *Overlay) Prefetch(transfers []chain.Transfer) {
-	var sum uint64
+	loadedCount := len(o.changes)
+	o.positions = slices.Grow(o.positions[:0], len(transfers))[:len(transfers)]
+	o.changes = slices.Grow(o.changes, 2*len(transfers))
+	changes := o.changes[:cap(o.changes)]
 	for i := range transfers {
-		sum += o.base.GetBalance(transfers[i].From) + o.base.GetBalance(transfers[i].To)
+		sender, receiver := o.indexes.findOrAdd(transfers[i].From), o.indexes.findOrAdd(transfers[i].To)
+		o.positions[i], changes[sender].index, changes[receiver].index = [2]uint32{sender, receiver}, transfers[i].From, transfers[i].To
 	}
-	o.prefetchSum = sum
+	o.changes = changes[:o.indexes.count]
+	added, accounts := changes[loadedCount:o.indexes.count], o.getBase().accounts
+	for i := range added {
+		added[i].account = accounts[added[i].index]
+	}
+	if o.flattened == nil {
+		o.parent.overwriteAccounts(added)
+	}
+	for i := range added {
+		added[i].runStart, added[i].gapCount = added[i].nextNonce, unknownGapCount
+	}
+}
+
+// overwriteAccounts gives targets the values that they have in o, which may be nil, or in its ancestors.
+func (o *Overlay) overwriteAccounts(targets []changedAccount) {
+	if o == nil {
+		return
+	} else if o.flattened == nil {
+		o.parent.overwriteAccounts(targets)
+	}
+	for i := 0; i < len(targets) && o.indexes.count > 0; i++ {
+		if position, found := o.indexes.find(targets[i].index); found {
+			targets[i].account = o.changes[position].account
+		}
+	}
 }
 
 // ApplyAll executes transfers in order and returns their outcomes.
 func (o *Overlay) ApplyAll(transfers []chain.Transfer) []chain.Outcome {
-	o.Prefetch(transfers)
 	outcomes := make([]chain.Outcome, len(transfers))
+	o.Prefetch(transfers)
 	for i := range transfers {
-		outcomes[i] = o.Apply(transfers[i].Payment)
+		if o.flattened != nil { // That has moved the accounts.
+			outcomes[i] = o.Apply(transfers[i].Payment)
+		} else {
+			outcomes[i] = o.applyLoaded(&transfers[i].Payment, o.positions[i][0], o.positions[i][1])
+		}
 	}
 	return outcomes
 }
 
 // Apply executes one payment.
-func (o *Overlay) Apply(payment chain.Payment) (outcome chain.Outcome) {
-	o.current = payment
-	switch o.useNonce(payment.NonceKey()) {
+func (o *Overlay) Apply(payment chain.Payment) chain.Outcome {
+	return o.applyLoaded(&payment, o.loadAccount(payment.From), o.loadAccount(payment.To))
+}
+
+// applyLoaded executes a payment whose accounts have the positions sender and receiver in o.changes.
+func (o *Overlay) applyLoaded(payment *chain.Payment, sender, receiver uint32) (outcome chain.Outcome) {
+	state := NonceUnused
+	if change := &o.changes[sender]; payment.Nonce == change.nextNonce && payment.Nonce != maxNonce {
+		change.nextNonce++
+	} else if state = o.useScatteredNonce(change, payment.Nonce); o.flattened != nil {
+		sender, receiver = o.loadAccount(payment.From), o.loadAccount(payment.To)
+	}
+	o.current, o.sender, o.receiver, o.isExecuting = *payment, sender, receiver, true
+	switch state {
 	case NonceUnused:
-		outcome = o.rules.Pay(o, payment)
+		outcome = o.rules.Pay(o, *payment)
 	case NonceUsed:
 		outcome = chain.NonceUsed
 	case NonceExpired:
@@ -174,14 +293,11 @@ func (o *Overlay) Apply(payment chain.Payment) (outcome chain.Outcome) {
 	case NonceWaiting:
 		outcome = chain.NonceWaiting
 	}
-	o.effects = binary.BigEndian.AppendUint64(append(o.effects, byte(outcome)), o.GetBalance(payment.From))
-	o.effects = binary.BigEndian.AppendUint64(o.effects, o.GetBalance(payment.To))
+	o.isExecuting = false
+	effects := binary.BigEndian.AppendUint64(append(o.effects, byte(outcome)), o.changes[sender].balance)
+	o.effects = binary.BigEndian.AppendUint64(effects, o.changes[receiver].balance)
 	return outcome
 }
 
 // Seal ends the block, and returns the hash of its effects.
-func (o *Overlay) Seal() chain.Hash {
-	effects := chain.ComputeHash(o.effects)
-	o.effects = nil
-	return effects
-}
+func (o *Overlay) Seal() chain.Hash { return chain.ComputeHash(o.effects) }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -15,70 +16,40 @@ func (l *Ledger) GetNextNonceState(parent *Overlay, rules Rules, key chain.Nonce
 
 // GetNonceState returns the state that a nonce has for the overlay's next transfer.
 func (o *Overlay) GetNonceState(key chain.NonceKey) NonceState {
-	state, _ := o.inspectNonce(key, o.getAccount(key.Account).nextNonce)
+	nextNonce := o.getAccount(key.Account).nextNonce
+	var unusable uint64
+	if word, _ := locateNonce(key.Account, key.Nonce); key.Nonce < nextNonce || key.Nonce == maxNonce {
+		unusable = o.getUnusableBits(word)
+	}
+	state, _ := o.inspectNonce(key, nextNonce, unusable)
 	return state
 }
 
-// inspectNonce returns the state of key, and by how much its use changes its account's gap count.
-func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce uint64) (state NonceState, gapDelta int) {
-	var unusedNeighborCount int
-	if key.Nonce < nextNonce || key.Nonce == maxNonce {
-		if state, unusedNeighborCount = o.getStoredState(key); state != NonceUnused {
-			return state, 0
+// inspectNonce returns the state of key, and by how much its use changes its account's gap count. unusable has
+// the bits of its word. It may be 0 if the nonce is at or above nextNonce, unless it is maxNonce.
+func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce, unusable uint64) (state NonceState, gapDelta int) {
+	word, bit := locateNonce(key.Account, key.Nonce)
+	switch {
+	case unusable&bit != 0:
+		if base := o.getBase(); base.ranges.hasExpiredRanges && base.GetNonceState(key) == NonceExpired {
+			return NonceExpired, 0
 		}
-	}
-	if key.Nonce > nextNonce {
+		return NonceUsed, 0
+	case key.Nonce > nextNonce:
 		gapDelta = 1
-	} else if key.Nonce < nextNonce {
-		gapDelta = unusedNeighborCount - 1 // The gap is replaced by one for each unused neighbor.
+	case key.Nonce < nextNonce:
+		// The gap is replaced by one for each unused neighbor.
+		gapDelta = bits.OnesCount64((bit<<1|bit>>1)&^unusable) - 1
+		if bit == 1 && key.Nonce > 0 {
+			gapDelta += int(^o.getUnusableBits(nonceWord{word.account, word.first - 64}) >> 63)
+		} else if bit == 1<<63 { // A nonce below nextNonce is not in the last position of the last word.
+			gapDelta += int(^o.getUnusableBits(nonceWord{word.account, word.first + 64}) & 1)
+		}
 	}
 	if gapDelta > 0 && !o.rules.expiresGaps && !o.canOpenGap(key.Account, 0, 0) {
 		return NonceWaiting, 0
 	}
 	return NonceUnused, gapDelta
-}
-
-// nonceWord names the 64 nonces of one account from first on, which is a multiple of 64.
-type nonceWord struct{ account, first uint64 }
-
-func locateNonce(account uint32, nonce uint64) (word nonceWord, bit uint64) {
-	return nonceWord{uint64(account), nonce &^ 63}, 1 << (nonce & 63)
-}
-
-// getBitsBelow returns the bits of the word's nonces that are less than end.
-func (w nonceWord) getBitsBelow(end uint64) uint64 { return 1<<(max(end, w.first)-w.first) - 1 }
-
-// getUsedBits returns the nonces of word that any layer has used, and the ledger below those layers.
-func (o *Overlay) getUsedBits(word nonceWord) (used uint64, base *Ledger) {
-	base = o.findChange(uint32(word.account), func(layer *Overlay, change *changedAccount) bool {
-		used |= layer.scatteredKeys[word] | word.getBitsBelow(change.nextNonce)&^word.getBitsBelow(change.runStart)
-		return false
-	})
-	return used, base
-}
-
-// getStoredState returns the state of key and, if it is unused, how many of the two nonces beside it are too.
-func (o *Overlay) getStoredState(key chain.NonceKey) (state NonceState, unusedNeighborCount int) {
-	word, bit := locateNonce(key.Account, key.Nonce)
-	used, base := o.getUsedBits(word)
-	if used&bit != 0 {
-		return NonceUsed, 0
-	}
-	stored := base.findNonceRange(key)
-	if stored.state != NonceUnused {
-		return stored.state, 0
-	}
-	for _, neighbor := range [...]uint64{max(key.Nonce, 1) - 1, getSuccessor(key.Nonce)} {
-		neighborWord, neighborBit := locateNonce(key.Account, neighbor)
-		usedNearby := used
-		if neighborWord != word {
-			usedNearby, _ = o.getUsedBits(neighborWord)
-		}
-		if neighbor != key.Nonce && stored.first <= neighbor && neighbor <= stored.last && usedNearby&neighborBit == 0 {
-			unusedNeighborCount++
-		}
-	}
-	return NonceUnused, unusedNeighborCount
 }
 
 func (o *Overlay) getGapCount(index uint32) (count int) {
@@ -96,26 +67,35 @@ func (o *Overlay) canOpenGap(index uint32, accountMargin, sharedMargin int) bool
 	return count < GuaranteedGaps || count < o.rules.MaxAccountGaps && o.totals.borrowed+sharedMargin < o.rules.MaxSharedGaps
 }
 
-// useNonce marks an unused nonce as used. It returns the state that the nonce had before.
-func (o *Overlay) useNonce(key chain.NonceKey) NonceState {
-	sender := o.getWritable(key.Account)
-	state, gapDelta := o.inspectNonce(key, sender.nextNonce)
+// useScatteredNonce marks an unused nonce as used, which is maxNonce or not sender's next. It returns the state that the nonce had before.
+func (o *Overlay) useScatteredNonce(sender *changedAccount, nonce uint64) NonceState {
+	key := chain.NonceKey{Account: sender.index, Nonce: nonce}
+	word, bit := locateNonce(key.Account, nonce)
+	var changed *changedWord
+	var unusable uint64
+	if nonce < sender.nextNonce || nonce == maxNonce {
+		changed = o.loadWord(word)
+		unusable = changed.unusable | word.getRunBits(sender)
+	}
+	state, gapDelta := o.inspectNonce(key, sender.nextNonce, unusable)
 	if state != NonceUnused {
 		return state
 	}
-	o.usedKeys = append(o.usedKeys, key)
-	if key.Nonce > sender.nextNonce {
-		for nonce := sender.runStart; nonce < sender.nextNonce; nonce++ {
-			o.addScatteredKey(chain.NonceKey{Account: key.Account, Nonce: nonce})
+	if changed != nil {
+		changed.markUsed(bit)
+	}
+	if nonce > sender.nextNonce {
+		for next := sender.runStart; next < sender.nextNonce; next = getSuccessor(next | 63) {
+			runWord, _ := locateNonce(key.Account, next)
+			o.loadWord(runWord).markUsed(runWord.getRunBits(sender))
 		}
-		sender.runStart = key.Nonce
+		sender.runStart, sender.nextNonce = nonce, getSuccessor(nonce)
 	}
-	if key.Nonce < sender.nextNonce || key.Nonce == maxNonce {
-		o.addScatteredKey(key)
-	}
-	sender.nextNonce = max(sender.nextNonce, getSuccessor(key.Nonce))
 	if gapDelta != 0 {
-		count := o.getGapCount(key.Account)
+		count := int(sender.gapCount)
+		if count == unknownGapCount {
+			count = o.getGapCount(key.Account)
+		}
 		sender.gapCount = int32(count + gapDelta)
 		o.totals.add(count, gapDelta)
 		if o.rules.expiresGaps && gapDelta > 0 {
@@ -123,14 +103,6 @@ func (o *Overlay) useNonce(key chain.NonceKey) NonceState {
 		}
 	}
 	return NonceUnused
-}
-
-func (o *Overlay) addScatteredKey(key chain.NonceKey) {
-	if o.scatteredKeys == nil {
-		o.scatteredKeys = map[nonceWord]uint64{}
-	}
-	word, bit := locateNonce(key.Account, key.Nonce)
-	o.scatteredKeys[word] |= bit
 }
 
 // expireExcessGap applies version 1's caps after the account at index has gained a gap.
@@ -161,6 +133,6 @@ func (o *Overlay) flatten() *Ledger {
 		}
 	}
 	o.writeTo(o.flattened)
-	o.changes, o.indexes, o.usedKeys, o.scatteredKeys = o.changes[:0], positionTable{}, o.usedKeys[:0], nil
+	o.reset(0)
 	return o.flattened
 }

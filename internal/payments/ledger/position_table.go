@@ -3,6 +3,7 @@ package ledger
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 )
 
 // hashMultiplier is random, so that clients cannot choose accounts that collide. No result depends on it.
@@ -16,8 +17,11 @@ type positionTable struct {
 	count int
 }
 
-func newPositionTable(capacity int) positionTable {
-	return positionTable{slots: make([]uint64, 2<<bits.Len(uint(capacity)))}
+// reset empties t, and reserves room for capacity indexes.
+func (t *positionTable) reset(capacity int) {
+	slotCount := 2 << bits.Len(uint(capacity))
+	t.slots, t.count = slices.Grow(t.slots[:0], slotCount)[:slotCount], 0
+	clear(t.slots)
 }
 
 func (t *positionTable) findSlot(index uint32) *uint64 {
@@ -37,17 +41,25 @@ func (t *positionTable) find(index uint32) (position uint32, found bool) {
 	return uint32(entry) - 1, entry != 0
 }
 
-// add gives index, which must be absent, the next position.
-func (t *positionTable) add(index uint32) (position uint32) {
-	if t.count++; 2*t.count > len(t.slots) {
-		previous := t.slots
-		t.slots = newPositionTable(t.count).slots
-		for _, entry := range previous {
-			if entry != 0 {
-				*t.findSlot(uint32(entry >> 32)) = entry
-			}
+// findOrAdd gives index the next position if it is absent.
+func (t *positionTable) findOrAdd(index uint32) (position uint32) {
+	if 2*t.count >= len(t.slots) {
+		t.grow()
+	}
+	entry := t.findSlot(index)
+	if *entry == 0 {
+		t.count++
+		*entry = uint64(index)<<32 | uint64(t.count)
+	}
+	return uint32(*entry) - 1
+}
+
+func (t *positionTable) grow() {
+	previous := t.slots
+	t.slots = make([]uint64, max(2*len(previous), 8))
+	for _, entry := range previous {
+		if entry != 0 {
+			*t.findSlot(uint32(entry >> 32)) = entry
 		}
 	}
-	*t.findSlot(index) = uint64(index)<<32 | uint64(t.count)
-	return uint32(t.count - 1)
 }

@@ -94,18 +94,29 @@ func (s rangeSet) findFloor(key nonceRange) (floor nonceRange, found bool) {
 	return floor, found
 }
 
-// iterateFrom yields the ranges that start at or after key, in order.
-func (s rangeSet) iterateFrom(key nonceRange) iter.Seq[nonceRange] {
+// iterateFromChunk yields the ranges in order, from the start of findChunk's result.
+func (s rangeSet) iterateFromChunk(key nonceRange) iter.Seq[nonceRange] {
 	return func(yield func(nonceRange) bool) {
 		start, _ := s.findChunk(key)
 		s.chunks.Ascend(start, func(chunk rangeChunk) bool {
 			for current := range chunk.unpack {
-				if compareRanges(current, key) >= 0 && !yield(current) {
+				if !yield(current) {
 					return false
 				}
 			}
 			return true
 		})
+	}
+}
+
+// iterateFrom yields the ranges that start at or after key, in order.
+func (s rangeSet) iterateFrom(key nonceRange) iter.Seq[nonceRange] {
+	return func(yield func(nonceRange) bool) {
+		for current := range s.iterateFromChunk(key) {
+			if compareRanges(current, key) >= 0 && !yield(current) {
+				return
+			}
+		}
 	}
 }
 
@@ -134,18 +145,6 @@ func (d *chunkDraft) covers(key nonceRange) bool {
 	return d.next.packed == "" || compareRanges(key, nonceRange{account: d.next.account, first: d.next.first}) < 0
 }
 
-// findFloor returns the draft's last range that starts at or before key.
-func (d *chunkDraft) findFloor(key nonceRange) (floor nonceRange, found bool) {
-	index, isEqual := slices.BinarySearchFunc(d.ranges, key, compareRanges)
-	if !isEqual {
-		index--
-	}
-	if index < 0 {
-		return nonceRange{}, false
-	}
-	return d.ranges[index], true
-}
-
 // replace removes the range that starts where key does, if there is one, and inserts replacements in
 // its place. They must be sorted, and must fit between its neighbors.
 func (d *chunkDraft) replace(key nonceRange, replacements ...nonceRange) {
@@ -156,8 +155,6 @@ func (d *chunkDraft) replace(key nonceRange, replacements ...nonceRange) {
 	}
 	d.ranges = slices.Replace(d.ranges, start, end, replacements...)
 }
-
-func (d *chunkDraft) insert(added nonceRange) { d.replace(added, added) }
 
 // storeChunk replaces the draft's original with its ranges, in chunks of nearly equal length.
 func (s rangeSet) storeChunk(draft chunkDraft) {

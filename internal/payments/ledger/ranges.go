@@ -50,6 +50,8 @@ type rangeTable struct {
 	ranges    rangeSet
 	gapCounts gapCounts
 	totals    gapTotals
+	// hasExpiredRanges is false unless version 1 has expired a gap.
+	hasExpiredRanges bool
 }
 
 func newRangeTable() rangeTable {
@@ -67,19 +69,7 @@ func (t *rangeTable) countRange(added nonceRange) {
 	if added.state == NonceUnused {
 		t.addToGapCount(added.account, 1)
 	}
-}
-
-// splitGap removes nonce from gap, which leaves up to two smaller gaps.
-func (t *rangeTable) splitGap(draft *chunkDraft, gap nonceRange, nonce uint64) {
-	remaining := make([]nonceRange, 0, 2)
-	if nonce > gap.first {
-		remaining = append(remaining, nonceRange{account: gap.account, first: gap.first, last: nonce - 1})
-	}
-	if nonce < gap.last {
-		remaining = append(remaining, nonceRange{account: gap.account, first: nonce + 1, last: gap.last})
-	}
-	draft.replace(gap, remaining...)
-	t.addToGapCount(gap.account, len(remaining)-1)
+	t.hasExpiredRanges = t.hasExpiredRanges || added.state == NonceExpired
 }
 
 // expireLowestGap extends the account's expired range to the end of its lowest gap.
@@ -93,6 +83,7 @@ func (t *rangeTable) expireLowestGap(account uint32) {
 	t.ranges.replace(lowest)
 	expired := nonceRange{account: account, state: NonceExpired, last: lowest.last}
 	t.ranges.replace(expired, expired)
+	t.countRange(expired)
 	t.addToGapCount(account, -1)
 }
 
