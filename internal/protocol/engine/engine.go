@@ -93,7 +93,7 @@ func New(config Config, state *execution.State) *Engine {
 	e.aggregator = aggregate.New(e.step, e.chain, e.peers)
 	e.poller = poll.New(e.step, e.chain, e.peers, e.gates, e.fetcher)
 	e.verifier = verification.New(e.step, e.chain, e.peers, config.Authority)
-	e.forwarder = forward.New(e.step, e.chain, e.peers)
+	e.forwarder = forward.New(e.step, e.chain, e.peers, e.verifier)
 	e.membership = membership.New(e.step, e.chain, e.peers, e.gates)
 	e.proposer = propose.New(e.step, propose.Parts{
 		Chain: e.chain, Peers: e.peers, Gates: e.gates, Fetcher: e.fetcher, Forwarder: e.forwarder, Membership: e.membership,

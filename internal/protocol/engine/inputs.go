@@ -23,6 +23,7 @@ func (e *Engine) ConfirmJob(now time.Duration, job *verdict.Job) {
 	if e.verifier.ConfirmJob(job) {
 		return
 	}
+	e.forwarder.AddVerdicts(job.Issued)
 	for _, notice := range e.forwarder.ConfirmTransfers(job.InvalidIndexes) {
 		e.proposer.ReceiveNotice(notice)
 	}

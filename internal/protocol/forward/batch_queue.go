@@ -97,19 +97,30 @@ func (q *batchQueue) getRoom(class ageClass) int {
 	return max(q.limits[class], minRoom) - q.unverified[class].transferCount - q.ready[class].transferCount
 }
 
-// admitBatch queues a collector's batch, and reports whether there was room.
-func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) bool {
-	q, age := &f.batches, slices.Min(batch.Ages)
+// admitBatch queues a collector's batch, or refuses all of it.
+func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) message.Ack {
+	q, age, ack := &f.batches, slices.Min(batch.Ages), f.newAck(batch)
 	class, queued := getAgeClass(age), &queuedBatch{chain.Batch{Transfers: batch.Transfers, Verdicts: batch.Verdicts}, f.step.Now - age, f.step.Now}
 	switch {
 	case q.getRoom(class)+maxExcess < len(batch.Transfers):
-		return false
+		for index := range batch.Transfers {
+			ack.Refused = append(ack.Refused, uint16(index))
+		}
 	case isVerified:
 		q.ready[class].push(queued)
 	default:
 		q.unverified[class].push(queued)
 	}
-	return true
+	return ack
+}
+
+// AddVerdicts precedes ConfirmTransfers. issued has this process's verdict, or none, for each of Output.VerifyParts.
+func (f *Forwarder) AddVerdicts(issued []chain.Verdict) {
+	for index, verdict := range issued {
+		if batch := f.batches.verifying.batches[index]; verdict != (chain.Verdict{}) && len(batch.Verdicts) < chain.MaxBatchVerdicts {
+			batch.Verdicts = append(slices.Clip(batch.Verdicts), verdict)
+		}
+	}
 }
 
 // confirmBatches makes the batches that were being verified ready. invalidIndexes index their concatenation. One with

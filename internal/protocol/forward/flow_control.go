@@ -6,6 +6,14 @@ import (
 	"rowena.example/snownet/internal/protocol/message"
 )
 
+// stateRoom adds the room of a proposer to its ack.
+func (f *Forwarder) stateRoom(ack *message.Ack) {
+	encodeRoom := func(class ageClass) uint16 { return uint16(min(max(f.batches.getRoom(class), 1), math.MaxUint16)) }
+	if f.isProposer() {
+		ack.RecentRoom, ack.OverdueRoom = encodeRoom(recentClass), encodeRoom(overdueClass)
+	}
+}
+
 // updateWindows follows the room that a proposer states in its acknowledgement of acknowledged. A collector may have
 // an equal share of that unacknowledged. One that sends more than the others doubles its window in each round trip.
 func (f *Forwarder) updateWindows(acknowledged packet, ack message.Ack) {
@@ -32,6 +40,11 @@ func (f *Forwarder) getAllowance(l *link, class ageClass) int {
 	for _, sent := range l.unacked {
 		if sent.class == class {
 			unackedCount += len(sent.entries)
+		}
+	}
+	for _, batch := range l.sealed {
+		if batch.class == class {
+			unackedCount += len(batch.entries)
 		}
 	}
 	switch allowance := l.windows[class] - unackedCount; {

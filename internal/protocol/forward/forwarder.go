@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/step"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 // Errors of Submit.
@@ -29,9 +30,10 @@ var (
 
 // Forwarder holds transfers for clients and for peers.
 type Forwarder struct {
-	step  *step.Context
-	chain *consensus.Chain
-	peers *peers.View
+	step     *step.Context
+	chain    *consensus.Chain
+	peers    *peers.View
+	verifier *verification.Verifier
 
 	// pending is the node's promise to its clients. pool holds verified transfers for the proposer,
 	// which may be this node. It may drop them, since their entry validators send them again.
@@ -68,10 +70,10 @@ type Forwarder struct {
 }
 
 // New returns a Forwarder without transfers.
-func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Forwarder {
+func New(context *step.Context, blocks *consensus.Chain, view *peers.View, verifier *verification.Verifier) *Forwarder {
 	return &Forwarder{
 		batches: batchQueue{limits: [classCount]int{recentClass: context.Parameters.BlockTransfers}},
-		step:    context, chain: blocks, peers: view, datagramLimits: datagramLimits{},
+		step:    context, chain: blocks, peers: view, verifier: verifier, datagramLimits: datagramLimits{},
 		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled), listsWork: true},
 	}
 }

@@ -11,7 +11,12 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/verification"
 )
+
+func newForwarder(v *parttest.Validator) *forward.Forwarder {
+	return forward.New(v.Context, v.Chain, v.Peers, verification.New(v.Context, v.Chain, v.Peers, nil))
+}
 
 func newTransfer(account uint32, nonce uint64) *chain.Transfer {
 	return &chain.Transfer{Payment: chain.Payment{From: account, Nonce: nonce}}
@@ -34,7 +39,7 @@ func runForwarder(v *parttest.Validator, forwarder *forward.Forwarder, duration 
 func TestTransferTakesAnotherRouteUnlessItIsAcknowledged(t *testing.T) {
 	for _, isAcknowledged := range []bool{false, true} {
 		v := parttest.New(t, 9)
-		forwarder := forward.New(v.Context, v.Chain, v.Peers)
+		forwarder := newForwarder(v)
 		require.NoError(t, forwarder.Submit(newTransfer(1, 0), 300*time.Millisecond))
 		receivers, batches := runForwarder(v, forwarder, 50*time.Millisecond)
 		require.Equal(t, []chain.ValidatorID{v.Peers.GetID(v.Peers.GetRoles().Proposers[0])}, receivers)
@@ -50,7 +55,7 @@ func TestTransferTakesAnotherRouteUnlessItIsAcknowledged(t *testing.T) {
 
 func TestSilentPeersGetFewPackets(t *testing.T) {
 	v := parttest.New(t, 300)
-	forwarder := forward.New(v.Context, v.Chain, v.Peers)
+	forwarder := newForwarder(v)
 	for nonce := range uint64(5000) {
 		require.NoError(t, forwarder.Submit(newTransfer(uint32(nonce%50), nonce/50), 0))
 	}
@@ -61,7 +66,7 @@ func TestSilentPeersGetFewPackets(t *testing.T) {
 
 func TestAcceptedBlockAnswersWinnerAndLoser(t *testing.T) {
 	v := parttest.New(t, 9)
-	forwarder, winner, loser := forward.New(v.Context, v.Chain, v.Peers), newTransfer(1, 0), newTransfer(1, 0)
+	forwarder, winner, loser := newForwarder(v), newTransfer(1, 0), newTransfer(1, 0)
 	loser.To = 2
 	require.NoError(t, forwarder.Submit(winner, 0))
 	require.NoError(t, forwarder.Submit(loser, 0))
@@ -78,7 +83,7 @@ func TestAcceptedBlockAnswersWinnerAndLoser(t *testing.T) {
 
 func TestPeersInvalidTransferEntersNoBlock(t *testing.T) {
 	v := parttest.New(t, 9)
-	forwarder, valid := forward.New(v.Context, v.Chain, v.Peers), *newTransfer(2, 0)
+	forwarder, valid := newForwarder(v), *newTransfer(2, 0)
 	forwarder.ReceiveTransfers(1, &message.Transfers{Transfers: []chain.Transfer{*newTransfer(1, 0), valid}, Ages: make([]time.Duration, 2)})
 	_, isReady := forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	require.False(t, isReady)

@@ -84,6 +84,7 @@ func (f *Forwarder) flushInbox(size int) {
 	transfers := make([]chain.Transfer, 0, q.verifying.transferCount+len(box.verifying))
 	for _, batch := range q.verifying.batches {
 		transfers = append(transfers, batch.Transfers...)
+		f.step.Output.VerifyParts = append(f.step.Output.VerifyParts, chain.Part{Count: len(batch.Transfers), Verdicts: batch.Verdicts})
 	}
 	for i := range box.verifying {
 		transfers = append(transfers, box.verifying[i].Transfer)
@@ -106,26 +107,17 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 	var ack message.Ack
 	switch isBatch := batch.IsBatch && len(batch.Transfers) > 0; {
 	case isBatch && f.isProposer():
-		if ack = f.newAck(batch); !f.admitBatch(batch, false) {
-			for index := range batch.Transfers {
-				ack.Refused = append(ack.Refused, uint16(index))
-			}
-		}
+		ack = f.admitBatch(batch, false)
 	case isBatch && batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil:
 		ack = f.newAck(batch)
 		f.sendCopies(*batch, f.proposers, 0)
 	default:
 		ack = f.admitTransfers(batch, false)
 	}
-	if f.isProposer() {
-		ack.RecentRoom, ack.OverdueRoom = encodeRoom(f.batches.getRoom(recentClass)), encodeRoom(f.batches.getRoom(overdueClass))
-	}
-	if ack.Stamp != 0 {
+	if f.stateRoom(&ack); ack.Stamp != 0 {
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)
 	}
 }
-
-func encodeRoom(room int) uint16 { return uint16(min(max(room, 1), math.MaxUint16)) }
 
 func (f *Forwarder) newAck(batch *message.Transfers) message.Ack {
 	ack := message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
@@ -187,7 +179,7 @@ func (f *Forwarder) requestVerification() {
 	}
 	isCollector := !f.isSoleProposer() && len(box.recent)+len(box.overdue) > 0
 	hasNotice := len(box.recent) > 0 && box.recent[0].notice != nil
-	if hasNotice || count >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+f.step.Timing.CollectorInterval) {
+	if hasNotice || count >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+f.getSealInterval()) {
 		f.flushInbox(maxBatchSize)
 		box.flushedAt = f.step.Now
 	}

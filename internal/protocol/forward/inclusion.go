@@ -174,11 +174,11 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 }
 
 // requeuePool makes every pooled transfer wait that a child of parent could hold, perhaps after its predecessor.
-// Unless includesBatched, it skips those that were sent in a batch.
-func (f *Forwarder) requeuePool(parent *consensus.Node, includesBatched bool) {
+// It skips those for whose route isIncluded is false.
+func (f *Forwarder) requeuePool(parent *consensus.Node, isIncluded func(*mempool.Route) bool) {
 	var budget gapBudget
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && (includesBatched || !entry.Route.IsBatched) && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
+		if entry.IsTaken() && isIncluded(&entry.Route) && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

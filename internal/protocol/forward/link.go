@@ -35,6 +35,8 @@ type packet struct {
 // link is a queue of transfers with the state of its next hop.
 type link struct {
 	*mempool.Queue
+	// sealed batches wait for their verdicts, and unacked ones for their acknowledgement.
+	sealed  []sealedBatch
 	unacked []packet
 	sentAt  time.Duration
 	// windows cap the unacknowledged transfers of each class, unless they are 0. The last one was sent at classSentAt.
@@ -72,7 +74,7 @@ func (l *link) getUnackedTime(now time.Duration) time.Duration {
 
 // resetIfIdle ends the wait for an acknowledgement once nothing is in flight and nothing is left to send.
 func (l *link) resetIfIdle(now time.Duration) {
-	if l.unackedSince == 0 || len(l.unacked) > 0 {
+	if l.unackedSince == 0 || len(l.unacked)+len(l.sealed) > 0 {
 		return
 	}
 	if hasRecent, hasOverdue := l.HasWaiting(now); !hasRecent && !hasOverdue {
@@ -97,7 +99,9 @@ func (f *Forwarder) followProposers() {
 	}
 	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt, f.pool.nextSendAt = nil, 0, 0, 0, 0
 	f.dropStreams(f.peers.GetNextRoles())
-	f.requeuePool(f.chain.GetTip(), true)
+	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool {
+		return !route.IsBatched || route.To != f.step.Self.ID || route.Stamp == 0
+	}) // A sealed batch takes the new route.
 	f.relayBatches()
 }
 
@@ -144,7 +148,7 @@ func (f *Forwarder) collectPending() {
 			return
 		}
 		batch := f.buildBatch(entries, f.step.NewStamp())
-		f.noteSent(entries, f.step.Self.ID, batch.Stamp, false)
+		f.noteSent(entries, f.step.Self.ID, batch.Stamp)
 		// An adopted transfer may come from an engine that had not verified it yet.
 		f.applyAck(l, entries, f.admitTransfers(&batch, !slices.ContainsFunc(entries, (*mempool.Entry).IsExempt)))
 	}
@@ -154,26 +158,38 @@ func (f *Forwarder) collectPending() {
 // In a race every proposer gets a copy, and the nearest one acknowledges. Without a quorum the pool stays
 // here: each side of a partition has its own proposer, which would only send it on again after the heal.
 func (f *Forwarder) sendPooled(isUrgent bool) {
-	roles, waitingCount := f.peers.GetRoles(), f.pool.CountWaiting()
-	if waitingCount == 0 || f.isSoleProposer() || len(f.proposers) == 0 || !f.peers.HasQuorum() {
+	l, waitingCount := &f.pool, f.pool.CountWaiting()
+	if f.isSoleProposer() && !f.verifier.IsOverBudget() {
+		waitingCount = 0 // Its next block takes them from the pool.
+	}
+	if waitingCount+len(l.sealed) == 0 || len(f.proposers) == 0 || !f.peers.HasQuorum() {
 		return
 	}
-	if !isUrgent && waitingCount < message.TransfersPerMessage && !f.step.AwaitDeadline(f.pool.nextSendAt) {
-		return
+	to, racers := f.choosePoolRoute()
+	f.sendSealed(to, racers)
+	if waitingCount > 0 && (isUrgent || waitingCount >= message.TransfersPerMessage || f.step.AwaitDeadline(l.nextSendAt)) {
+		window := min(max(proposerWindow/max(f.peers.GetRoles().SenderCount, 1), minWindow), maxWindow)
+		f.fillWindow(l, window, to, racers, to == f.step.Self.ID || f.verifier.IsOverBudget() || f.usesStream(to))
 	}
+}
+
+// choosePoolRoute returns the peer that acknowledges the pool's packets, and those that get copies.
+func (f *Forwarder) choosePoolRoute() (to chain.ValidatorID, racers []chain.ValidatorID) {
+	if f.isSoleProposer() {
+		return f.step.Self.ID, nil
+	}
+	roles := f.peers.GetRoles()
 	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
 	if !found {
 		if to, found = f.findBackup(); !found {
 			to = f.proposers[max(0, slices.IndexFunc(f.proposers, func(id chain.ValidatorID) bool { return id != f.step.Self.ID }))]
 		}
 	}
-	var racers []chain.ValidatorID
 	// A backup that turns to another one still tries the proposer, or the two could pass the pool back and forth.
 	if len(f.proposers) > 1 || peers.IsOnStandby(roles) {
 		racers = f.proposers
 	}
-	window := min(max(proposerWindow/max(roles.SenderCount, 1), minWindow), maxWindow)
-	f.fillWindow(&f.pool, window, to, racers, f.usesStream(to))
+	return to, racers
 }
 
 // fillWindow sends packets to one peer, and copies of them to others, while window allows. Overdue
@@ -183,57 +199,46 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 	if hasStream {
 		size, overdueWindow = message.TransfersPerMessage, 1
 	}
-	for len(l.unacked) < window {
+	for len(l.unacked)+len(l.sealed) < window {
 		hasRecent, _ := l.HasWaiting(f.step.Now)
-		entries := f.takeBatch(l, size, hasRecent || len(l.unacked) < overdueWindow)
+		entries := f.takeBatch(l, size, hasRecent || len(l.unacked)+len(l.sealed) < overdueWindow)
 		if len(entries) == 0 {
 			return
 		}
 		if l == &f.pending {
-			f.sendEntries(l, entries, false, to, others)
+			f.sendEntries(l, entries, to, others)
 			continue
 		}
 		batches, loose := f.splitEntries(entries)
-		for _, batch := range batches {
-			f.sendEntries(l, batch, true, to, others)
+		for class, batch := range batches {
+			f.sealBatch(batch, ageClass(class))
 		}
-		f.sendEntries(l, loose, false, to, others)
-		l.nextSendAt = f.step.Now + f.step.Timing.CollectorInterval
+		f.sendSealed(to, others)
+		f.sendLoose(loose, to, others)
+		l.nextSendAt = f.step.Now + f.getSealInterval()
 	}
 }
 
-// splitEntries divides pooled entries into a batch of each class, and the loose ones. Those are of accounts near their
-// gap limit, and the proposer must order them by nonce.
-func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount][]*mempool.Entry, loose []*mempool.Entry) {
-	hasGapsForAll := f.chain.GetState().HasGapMarginForAll(f.chain.GetTip().Result, f.pool.Len())
-	for _, entry := range entries {
-		if class := getAgeClass(f.step.Now - entry.BornAt); hasGapsForAll || f.hasGapForEachEntry(&f.pool, entry.From) {
-			batches[class] = append(batches[class], entry)
-		} else {
-			loose = append(loose, entry)
-		}
-	}
-	return batches, loose
-}
-
-// sendEntries sends one packet to a peer, and copies of it to others. A racer also queues its own batch.
-func (f *Forwarder) sendEntries(l *link, entries []*mempool.Entry, isBatch bool, to chain.ValidatorID, others []chain.ValidatorID) {
-	if len(entries) == 0 {
-		return
-	}
-	now, batch, timeout := f.step.Now, f.buildBatch(entries, f.step.NewStamp()), f.peers.GetAckTimeout(f.peers.IsLocal(to))
-	batch.IsBatch = isBatch
+// sendPacket sends batch, which holds entries, to one peer and copies of it to others.
+func (f *Forwarder) sendPacket(l *link, batch message.Transfers, entries []*mempool.Entry, to chain.ValidatorID, others []chain.ValidatorID) {
+	now, timeout := f.step.Now, f.peers.GetAckTimeout(f.peers.IsLocal(to))
 	isStreamed, class := f.needsStream(to, &batch), getAgeClass(slices.Min(batch.Ages))
 	if isStreamed {
 		timeout *= 2 // A congestion window may have to grow first.
 	}
 	f.sendBatch(to, batch)
 	f.sendCopies(batch, others, to)
-	f.noteSent(entries, to, batch.Stamp, isBatch && (!f.isProposer() || f.admitBatch(&batch, true)))
-	l.unacked, l.sentAt, l.classSentAt[class] = append(l.unacked, packet{to, batch.Stamp, now + timeout, entries, isStreamed, class}), now, now
+	l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, now + timeout, entries, isStreamed, class}), now
 	if f.step.WakeAt(now + timeout); l.unackedSince == 0 {
 		l.unackedSince = now
 	}
+}
+
+// sendEntries sends entries one by one, for the receiver's pool.
+func (f *Forwarder) sendEntries(l *link, entries []*mempool.Entry, to chain.ValidatorID, others []chain.ValidatorID) {
+	batch := f.buildBatch(entries, f.step.NewStamp())
+	f.noteSent(entries, to, batch.Stamp)
+	f.sendPacket(l, batch, entries, to, others)
 }
 
 // countDatagramTransfers returns how many of the first transfers of batch fit in one datagram to a peer.
@@ -339,9 +344,9 @@ func (f *Forwarder) buildBatch(entries []*mempool.Entry, stamp uint64) message.T
 	return batch
 }
 
-func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64, isBatched bool) {
+func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64) {
 	for _, entry := range entries {
-		entry.Route.IsBatched, entry.Route.CheckID = isBatched, 0
+		entry.Route.IsBatched, entry.Route.CheckID = false, 0
 		entry.Route.To, entry.Route.Stamp, entry.Route.SentAt, entry.Route.CheckAt = to, stamp, f.step.Now, never
 	}
 }

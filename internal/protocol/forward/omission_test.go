@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
@@ -25,7 +24,7 @@ func TestSuccessorIsJudgedByItsFirstBlock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := parttest.New(t, 9)
-			forwarder, roles := forward.New(v.Context, v.Chain, v.Peers), v.Peers.GetRoles()
+			forwarder, roles := newForwarder(v), v.Peers.GetRoles()
 			first, successor := v.Peers.GetID(roles.Proposers[0]), v.Peers.GetID(roles.Backups[0])
 			forwarder.ReceiveTransfers(1, &message.Transfers{OmittedBy: first, Transfers: omitted, Ages: []time.Duration{0}})
 			runForwarder(v, forwarder, time.Millisecond)

@@ -25,7 +25,7 @@ type holder struct {
 }
 
 func newHolder(v *parttest.Validator) *holder {
-	return &holder{Validator: v, Forwarder: forward.New(v.Context, v.Chain, v.Peers)}
+	return &holder{Validator: v, Forwarder: newForwarder(v)}
 }
 
 func (h *holder) newTransfer(account int) *chain.Transfer {

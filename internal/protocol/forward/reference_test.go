@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
@@ -15,7 +14,7 @@ import (
 func TestDatagramHoldsAsManyTransfersAsTheirReferencesAllow(t *testing.T) {
 	for referenceCount, expectedCount := range map[uint32]int{0: 14, 3: 14, 5: 13, 40: 13} {
 		v := parttest.New(t, 9)
-		forwarder := forward.New(v.Context, v.Chain, v.Peers)
+		forwarder := newForwarder(v)
 		var submitted, sent []chain.Transfer
 		for index := range uint32(40) {
 			transfer := newTransfer(1, uint64(index))

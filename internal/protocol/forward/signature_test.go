@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
@@ -21,7 +20,7 @@ func newEqualTransfers() []chain.Transfer {
 
 func TestEntryValidatorKeepsTheFirstSignature(t *testing.T) {
 	v, transfers := parttest.New(t, 9), newEqualTransfers()
-	forwarder := forward.New(v.Context, v.Chain, v.Peers)
+	forwarder := newForwarder(v)
 	require.NoError(t, forwarder.Submit(&transfers[0], 0))
 	require.NoError(t, forwarder.Submit(&transfers[1], 0))
 	_, batches := runForwarder(v, forwarder, 50*time.Millisecond)
@@ -30,7 +29,7 @@ func TestEntryValidatorKeepsTheFirstSignature(t *testing.T) {
 
 func TestPoolKeepsTheFirstSignature(t *testing.T) {
 	v, transfers := parttest.New(t, 9), newEqualTransfers()
-	forwarder := forward.New(v.Context, v.Chain, v.Peers)
+	forwarder := newForwarder(v)
 	forwarder.ReceiveTransfers(1, &message.Transfers{Transfers: transfers, Ages: make([]time.Duration, 2)})
 	forwarder.SelectTransfers(v.Chain.GetRoot(), mempool.MaxPending, chain.DefaultBlockTransfers)
 	forwarder.ConfirmTransfers(nil)

@@ -32,7 +32,7 @@ func TestWaitingTransfersLeaveRoomForTheirPredecessors(t *testing.T) {
 	for name, wereUsable := range map[string]bool{"waiting when submitted": false, "waiting since a later block": true} {
 		t.Run(name, func(t *testing.T) {
 			v := parttest.New(t, 1)
-			forwarder := forward.New(v.Context, v.Chain, v.Peers)
+			forwarder := newForwarder(v)
 			if !wereUsable {
 				fillNonceWindow(t, v)
 			}
@@ -54,7 +54,7 @@ func TestWaitingTransfersLeaveRoomForTheirPredecessors(t *testing.T) {
 
 func TestWaitingTransfersAreNoCongestion(t *testing.T) {
 	v := parttest.New(t, 6)
-	forwarder := forward.New(v.Context, v.Chain, v.Peers)
+	forwarder := newForwarder(v)
 	fillNonceWindow(t, v)
 	for index := range uint64(3000) {
 		require.NoError(t, forwarder.Submit(newTransfer(1, 4*ledger.MaxAccountGaps+2*index), 0))

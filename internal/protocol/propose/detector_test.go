@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/step"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 // backup is the last validator in rank, with the part that watches the proposer.
@@ -38,7 +39,7 @@ func newBackup(t *testing.T, rosterSize int) *backup {
 	require.True(t, v.Gates.IsFit())
 	parts := Parts{
 		Chain: v.Chain, Peers: v.Peers, Gates: v.Gates, Fetcher: fetch.New(v.Context, v.Chain, v.Peers),
-		Forwarder: forward.New(v.Context, v.Chain, v.Peers), Membership: membership.New(v.Context, v.Chain, v.Peers, v.Gates),
+		Forwarder: forward.New(v.Context, v.Chain, v.Peers, verification.New(v.Context, v.Chain, v.Peers, nil)), Membership: membership.New(v.Context, v.Chain, v.Peers, v.Gates),
 	}
 	return &backup{Validator: v, proposer: New(v.Context, parts), incumbent: v.Peers.GetID(v.Peers.GetRoles().Proposers[0]), rosterSize: rosterSize}
 }

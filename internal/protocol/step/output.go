@@ -49,7 +49,7 @@ type Output struct {
 	// Verify lists the blocks among Jobs. Drivers ignore it.
 	// Assemblies lists blocks whose chunks the driver decodes and reports with ConfirmAssembled.
 	Assemblies []message.Assembly
-	Verify []*chain.Block
+	Verify     []*chain.Block
 	// VerifyTransfers are the forwarded transfers among Jobs, and VerifyParts their verdicts. Drivers ignore both.
 	VerifyTransfers []chain.Transfer
 	VerifyParts     []chain.Part

@@ -64,7 +64,8 @@ type Timing struct {
 	// Forwarding.
 
 	// EntryInterval and CollectorInterval are the least times between two batches of such a validator, unless one is full.
-	EntryInterval, CollectorInterval time.Duration
+	// VerdictBatchInterval replaces the second while batches get verdicts.
+	EntryInterval, CollectorInterval, VerdictBatchInterval time.Duration
 }
 
 // DefaultTiming returns the Timing of every node.
@@ -94,7 +95,7 @@ func DefaultTiming() Timing {
 		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 
 		// Forwarding.
-		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond,
+		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
 	}
 }
 
