@@ -129,6 +129,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 	}
 	box.datagrams, box.payloads = box.datagrams[:0], box.payloads[:0]
 	outboxPool.Put(box)
+	r.network.FlushMessages()
 	for _, assembly := range assemblies {
 		block, err := assembly.DecodeBlock()
 		r.step(func(e *engine.Engine, now time.Duration) { e.ConfirmAssembled(now, assembly.BlockID, block, err) })
@@ -140,7 +141,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 // engine's order.
 func (r *engineRunner) queueWork(output *engine.Output) {
 	for _, message := range output.Messages {
-		r.network.SendMessage(message.To, message.Prefix, message.GetBody())
+		r.network.QueueMessage(message.To, message.Prefix, message.GetBody())
 	}
 	if len(output.Records) > 0 {
 		r.queues.log.push(newLogBatch(output))

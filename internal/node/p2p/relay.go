@@ -23,6 +23,9 @@ const (
 	// maxRelayQueues caps the peers with messages waiting. Messages to further peers are dropped.
 	maxRelayQueues = 1024
 
+	// maxImmediateBytes bounds a message that FlushMessages encrypts and writes itself.
+	maxImmediateBytes = 256 << 10
+
 	messageWriteTimeout = 5 * time.Second
 	// redialInterval also spaces dials to a peer that completes the handshake and then refuses.
 	redialInterval = 100 * time.Millisecond
@@ -56,22 +59,29 @@ func (q *relayQueue) dropExcess(now time.Duration) (dropCount int) {
 	return dropCount
 }
 
-// relayQueues has a queue for exactly those peers whose drainQueue goroutine is running.
+// relayQueues has a queue for exactly those peers that are in unflushed, or whose queue a goroutine is writing.
 type relayQueues struct {
-	mutex  sync.Mutex
-	byPeer map[chain.ValidatorID]*relayQueue
+	mutex     sync.Mutex
+	byPeer    map[chain.ValidatorID]*relayQueue
+	unflushed []chain.ValidatorID
 }
 
-// SendMessage queues the concatenation of parts for a peer and never blocks. It does not copy the
-// bytes, so the caller must not modify them afterwards. Undeliverable messages are dropped and counted.
+// SendMessage is QueueMessage and FlushMessages.
 func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
+	n.QueueMessage(to, parts...)
+	n.FlushMessages()
+}
+
+// QueueMessage queues the concatenation of parts for a peer, until the next FlushMessages. It does not copy the
+// bytes, so the caller must not modify them afterwards. Undeliverable messages are dropped and counted.
+func (n *Network) QueueMessage(to chain.ValidatorID, parts ...[]byte) {
 	message := &queuedMessage{parts: slices.Clone(parts), size: sumLengths(parts), queuedAt: n.getExpiryTime(), sentAt: n.getTime()}
 	n.relay.mutex.Lock()
 	defer n.relay.mutex.Unlock()
 	queue := n.relay.byPeer[to]
-	if queue == nil && len(n.relay.byPeer) < maxRelayQueues && n.startTask(func() { n.drainQueue(to) }) {
+	if queue == nil && len(n.relay.byPeer) < maxRelayQueues {
 		queue = &relayQueue{}
-		n.relay.byPeer[to] = queue
+		n.relay.byPeer[to], n.relay.unflushed = queue, append(n.relay.unflushed, to)
 	}
 	if queue == nil || message.size > MaxMessageSize {
 		n.counters.add(messagesDropped, 1)
@@ -79,6 +89,49 @@ func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
 	}
 	queue.messages, queue.byteCount = append(queue.messages, message), queue.byteCount+message.size
 	n.counters.add(messagesDropped, queue.dropExcess(message.queuedAt))
+}
+
+// FlushMessages writes the queued messages, peer by peer in the order of their first ones, and never waits. It leaves
+// to a goroutine what needs a dial or does not fit a socket. On one core, a goroutine for every peer would run only
+// after the signatures of the block that it should pass on. See journal/relay-by-machine.md.
+func (n *Network) FlushMessages() {
+	n.relay.mutex.Lock()
+	peers := n.relay.unflushed
+	n.relay.unflushed = nil
+	n.relay.mutex.Unlock()
+	for _, peer := range peers {
+		n.flushQueue(peer)
+	}
+}
+
+func (n *Network) flushQueue(peer chain.ValidatorID) {
+	s := n.streams.acquireStream(peer, purposeRelay, n.findRoute(peer).version)
+	for message := n.getNextMessage(peer, nil); message != nil; message = n.getNextMessage(peer, message) {
+		if s == nil || message.size > maxImmediateBytes || n.outboundLink.Load() != nil {
+			n.startTask(func() { n.drainQueue(peer, nil) })
+			return
+		}
+		parts := n.prependTime(message.parts)
+		s.tcp.beginBatch(false)
+		if err := writeFrame(s.tls, n.side.Load(), parts); err != nil || !s.tcp.tryEndBatch() {
+			n.startTask(func() { n.finishMessage(s, message, parts, err) })
+			return
+		}
+		s.usedAt.Store(int64(n.getTime()))
+		n.counters.add(streamBytesSent, frameHeaderSize+sumLengths(parts))
+		n.counters.add(messagesSent, 1)
+	}
+}
+
+// finishMessage writes the rest of the batch that holds message, unless encrypting that has failed with err, and then the queue.
+func (n *Network) finishMessage(s *stream, message *queuedMessage, parts [][]byte, err error) {
+	if err == nil && n.writeWithin(s, messageWriteTimeout, parts, s.tcp.endBatch) == nil {
+		n.counters.add(messagesSent, 1)
+		n.drainQueue(s.peer, message)
+		return
+	}
+	n.streams.closeStream(s)
+	n.drainQueue(s.peer, nil)
 }
 
 // getExpiryTime reads the clock by which messages expire.
@@ -107,10 +160,10 @@ func (n *Network) getNextMessage(peer chain.ValidatorID, sent *queuedMessage) *q
 }
 
 // drainQueue writes a peer's messages until none is left. A message whose write fails stays
-// queued for the next stream.
-func (n *Network) drainQueue(peer chain.ValidatorID) {
+// queued for the next stream. written, unless it is nil, has just been sent.
+func (n *Network) drainQueue(peer chain.ValidatorID, written *queuedMessage) {
 	var nextDialAt time.Duration
-	for message := n.getNextMessage(peer, nil); message != nil; {
+	for message := n.getNextMessage(peer, written); message != nil; {
 		var sent *queuedMessage
 		if delay := n.outboundLink.Load().getDelay(); delay > 0 {
 			clock.Sleep(n.ctx, message.sentAt+delay-n.getTime())

@@ -1,7 +1,7 @@
 package p2p
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -24,14 +24,16 @@ const (
 	writeBufferSize = 128 << 10
 )
 
-var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+var writeBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // batchingConn lies below TLS, which otherwise sends each record in its own system call and packet.
 type batchingConn struct {
 	transport.Stream
 	// mutex is needed because TLS also writes from Read, to send alerts.
-	mutex  sync.Mutex
-	buffer *bufio.Writer
+	mutex sync.Mutex
+	// buffer holds the unwritten part of a batch, and is nil outside one. Write flushes it only if mayWait.
+	buffer  *bytes.Buffer
+	mayWait bool
 	// hasReceived is set once Read has returned data.
 	hasReceived atomic.Bool
 	// idleTimeout, if not 0, bounds each Read. It belongs to the reader.
@@ -59,25 +61,44 @@ func (c *batchingConn) Read(data []byte) (int, error) {
 func (c *batchingConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.buffer != nil {
-		return c.buffer.Write(data)
+	if c.buffer == nil {
+		return c.Stream.Write(data)
 	}
-	return c.Stream.Write(data)
+	if c.buffer.Write(data); c.mayWait && c.buffer.Len() >= writeBufferSize {
+		if _, err := c.buffer.WriteTo(c.Stream); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
-// batchWrites buffers the writes made during write, and flushes them.
-func (c *batchingConn) batchWrites(write func() error) error {
-	buffer := writeBufferPool.Get().(*bufio.Writer)
-	defer writeBufferPool.Put(buffer)
-	buffer.Reset(c.Stream)
-	c.mutex.Lock()
-	c.buffer = buffer
-	c.mutex.Unlock()
-	err := write()
+// beginBatch makes Write buffer its data until endBatch, or until a successful tryEndBatch.
+func (c *batchingConn) beginBatch(mayWait bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.buffer, c.mayWait = writeBufferPool.Get().(*bytes.Buffer), mayWait
+	c.buffer.Reset()
+}
+
+// tryEndBatch writes what fits without waiting, and reports whether that was the whole batch.
+func (c *batchingConn) tryEndBatch() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.buffer.Next(c.WriteAvailable(c.buffer.Bytes())); c.buffer.Len() == 0 {
+		writeBufferPool.Put(c.buffer)
+		c.buffer = nil
+	}
+	return c.buffer == nil
+}
+
+// endBatch writes the rest of the batch.
+func (c *batchingConn) endBatch() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err := c.buffer.WriteTo(c.Stream)
+	writeBufferPool.Put(c.buffer)
 	c.buffer = nil
-	return cmp.Or(err, buffer.Flush())
+	return err
 }
 
 // stream is a TLS connection to one peer. One goroutine at a time may write, and one may read.
@@ -126,7 +147,8 @@ func (n *Network) sendFrame(s *stream, timeout time.Duration, parts ...[]byte) e
 // writeToStream is sendFrame without the emulated link. A stream would be corrupt without its hello.
 func (n *Network) writeToStream(s *stream, timeout time.Duration, parts ...[]byte) error {
 	return n.writeWithin(s, timeout, parts, func() error {
-		return s.tcp.batchWrites(func() error { return writeFrame(s.tls, n.side.Load(), parts) })
+		s.tcp.beginBatch(true)
+		return cmp.Or(writeFrame(s.tls, n.side.Load(), parts), s.tcp.endBatch())
 	})
 }
 

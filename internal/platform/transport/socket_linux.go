@@ -273,3 +273,14 @@ func (s tcpStream) SetAcknowledgementTimeout(timeout time.Duration) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+// WriteAvailable bypasses the scheduler, like transferRange.
+func (s tcpStream) WriteAvailable(data []byte) (length int) {
+	_ = getRawConnection(s).Control(func(descriptor uintptr) { // A closed connection takes nothing.
+		const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+		if count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0); errno == 0 {
+			length = int(count)
+		}
+	})
+	return length
+}

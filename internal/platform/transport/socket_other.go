@@ -66,3 +66,5 @@ func (s *packetSocket) ReceiveBatches(bufferSize int, _ time.Duration, handleBat
 
 // SetAcknowledgementTimeout has no portable form. Write deadlines detect a dead stream instead.
 func (tcpStream) SetAcknowledgementTimeout(time.Duration) error { return nil }
+
+func (tcpStream) WriteAvailable([]byte) int { return 0 }

@@ -33,6 +33,9 @@ type Stream interface {
 	// SetAcknowledgementTimeout aborts the connection when sent data stays unacknowledged for timeout,
 	// instead of retransmitting at ever longer intervals.
 	SetAcknowledgementTimeout(timeout time.Duration) error
+	// WriteAvailable writes as much of data as fits without waiting, and ignores the deadline. After an error, which
+	// a later Write reports, it returns 0. It must not run during a Write.
+	WriteAvailable(data []byte) (length int)
 	// HasUnreadData reports whether data has arrived that Read has not returned. It does not block.
 	HasUnreadData() bool
 }

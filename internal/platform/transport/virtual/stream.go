@@ -99,6 +99,13 @@ func (s *stream) TryWrite(data []byte) bool {
 	return true
 }
 
+func (s *stream) WriteAvailable(data []byte) int {
+	if s.TryWrite(data) {
+		return len(data)
+	}
+	return 0
+}
+
 func (s *stream) sendSegment(data []byte) {
 	s.inFlight, s.unreadBytes = append(s.inFlight, segment{data, time.Now()}), s.unreadBytes+len(data)
 	if len(s.inFlight) == 1 {
