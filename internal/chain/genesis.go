@@ -114,8 +114,11 @@ func (g *Genesis) validate() error {
 func (g *Genesis) Bytes() []byte { return g.encoded }
 
 // VerifyAccounts checks that accounts is the table that g commits to.
-func (g *Genesis) VerifyAccounts(accounts Accounts) error {
-	if hash := ComputeHash(accounts); hash != g.AccountsHash {
+func (g *Genesis) VerifyAccounts(accounts Accounts) error { return g.VerifyAccountsHash(ComputeHash(accounts)) }
+
+// VerifyAccountsHash is VerifyAccounts for a table with that hash.
+func (g *Genesis) VerifyAccountsHash(hash Hash) error {
+	if hash != g.AccountsHash {
 		return fmt.Errorf("%s has hash %s, but the genesis expects %s", AccountsFileName, hash, g.AccountsHash)
 	}
 	return nil

@@ -1,20 +1,19 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/memory"
 )
 
-// loadGenesis reads and checks the files in directory. The accounts are a private copy, so a later
-// change of the file cannot alter the keys that were verified. The copy lasts as long as the process.
-func loadGenesis(directory string, expectedHash chain.Hash) (*chain.Genesis, chain.Accounts, error) {
+// loadGenesis reads and checks the files in directory. The accounts are an immutable copy that the validators of
+// a machine share, so a later change of the file cannot alter the keys that were verified.
+func loadGenesis(ctx context.Context, directory string, expectedHash chain.Hash) (*chain.Genesis, *memory.Copy, error) {
 	path := filepath.Join(directory, chain.GenesisFileName)
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -28,34 +27,14 @@ func loadGenesis(directory string, expectedHash chain.Hash) (*chain.Genesis, cha
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	path = filepath.Join(directory, chain.AccountsFileName)
-	accounts, err := mapFile(path)
+	accounts, err := memory.MapCopy(ctx, path)
 	if err == nil {
-		if err = genesis.VerifyAccounts(accounts); err != nil {
-			err = errors.Join(err, unix.Munmap(accounts))
+		if err = genesis.VerifyAccounts(accounts.Data); err != nil {
+			err = errors.Join(err, accounts.Unmap())
 		}
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("load %s: %w; delete it to download it again", path, err)
 	}
 	return genesis, accounts, nil
-}
-
-// mapFile copies the file into an anonymous mapping, which does not count toward the garbage collector's target.
-func mapFile(path string) (data []byte, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if data, err = unix.Mmap(-1, 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
-		return nil, fmt.Errorf("map %d bytes: %w", info.Size(), err)
-	}
-	if _, err = io.ReadFull(file, data); err != nil {
-		return nil, errors.Join(err, unix.Munmap(data))
-	}
-	return data, unix.Mprotect(data, unix.PROT_READ)
 }

@@ -19,10 +19,10 @@ func TestLoadedAccountsIgnoreChangesToTheirFile(t *testing.T) {
 	path := filepath.Join(directory, chain.AccountsFileName)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, chain.GenesisFileName), genesis.Bytes(), 0o600))
 	require.NoError(t, os.WriteFile(path, expected, 0o600))
-	_, accounts, err := loadGenesis(directory, genesis.Hash)
+	_, accounts, err := loadGenesis(t.Context(), directory, genesis.Hash)
 	require.NoError(t, err)
 	for _, contents := range [][]byte{make([]byte, chain.AccountSize), nil} {
 		require.NoError(t, os.WriteFile(path, contents, 0o600))
-		require.Equal(t, expected, accounts)
+		require.Equal(t, expected, chain.Accounts(accounts.Data))
 	}
 }

@@ -42,6 +42,7 @@ import (
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/cpuload"
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -94,7 +95,9 @@ type Node struct {
 	epochs   *lineage.File
 	genesis  *chain.Genesis
 	accounts chain.Accounts
-	verifier *signature.Verifier
+	// accountsCopy holds accounts.
+	accountsCopy *memory.Copy
+	verifier     *signature.Verifier
 
 	instance       atomic.Pointer[chain.InstanceID]
 	currentSession atomic.Pointer[session]
@@ -195,6 +198,9 @@ func (n *Node) Run(ctx context.Context) error {
 		if err := n.storage.Close(); err != nil {
 			n.logger.Warn("closing the data directory failed", "error", err)
 		}
+	}
+	if n.accountsCopy != nil {
+		_ = n.accountsCopy.Close() // Its files are only read.
 	}
 	n.logDroppedTransfers()
 	switch {

@@ -154,9 +154,10 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("download the genesis to %s: %w", n.config.GenesisDirectory, err)
 	}
-	if n.genesis, n.accounts, err = loadGenesis(n.config.GenesisDirectory, n.config.GenesisHash); err != nil {
+	if n.genesis, n.accountsCopy, err = loadGenesis(ctx, n.config.GenesisDirectory, n.config.GenesisHash); err != nil {
 		return err
 	}
+	n.accounts = n.accountsCopy.Data
 	n.storage.SetSchedule(n.genesis.Parameters)
 	limitMemory(n.genesis.AccountCount)
 	n.verifier = signature.NewVerifier(n.genesis.Hash, n.accounts)

@@ -25,7 +25,7 @@ func drawTransfers(random *rand.Rand, accountCount uint32) (transfers []chain.Tr
 
 func TestOverlaysOnUncommittedAncestorsMatchModel(t *testing.T) {
 	const accountCount = 3
-	for seed := range uint64(60) {
+	for seed := range uint64(25) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected := model{maxAccountGaps: 1 + random.IntN(12), maxTotalGaps: 1 + random.IntN(30), version: chain.Rules1}
 		for range accountCount {

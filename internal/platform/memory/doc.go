@@ -1,2 +1,2 @@
-// Package memory wraps the system calls for large allocations.
+// Package memory wraps the system calls for large and shared allocations.
 package memory

@@ -1,0 +1,31 @@
+package memory
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Copy is the result of MapCopy.
+type Copy struct {
+	Data []byte
+	// files let other processes find Data. It is empty if Data is on the heap.
+	files []*os.File
+}
+
+// Close stops offering the copy to other processes. Data stays readable until the process exits.
+func (c *Copy) Close() (err error) {
+	for _, file := range c.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// Unmap is Close, and also releases Data.
+func (c *Copy) Unmap() error {
+	if len(c.files) == 0 || c.Data == nil {
+		return c.Close()
+	}
+	return errors.Join(c.Close(), unix.Munmap(c.Data))
+}
