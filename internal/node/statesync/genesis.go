@@ -1,8 +1,11 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -56,8 +59,7 @@ func (c *Client) EnsureGenesis(ctx context.Context, files vfs.FileSystem, direct
 
 // downloadGenesis takes both files from the first peer that has them and admits this node.
 func (c *Client) downloadGenesis(ctx context.Context, files vfs.FileSystem, directory string, genesisHash chain.Hash) error {
-	var accounts chain.Accounts
-	peers := c.drawSample(0)
+	peers, accountsPath := c.drawSample(0), filepath.Join(directory, chain.AccountsFileName)
 	genesis, err := askAny(ctx, c, peers, rand.Int(), func(peer chain.ValidatorID) (*chain.Genesis, error) {
 		data, err := c.callBytes(ctx, queryTimeout, peer, methodGenesis, struct{}{})
 		if err != nil {
@@ -68,46 +70,52 @@ func (c *Client) downloadGenesis(ctx context.Context, files vfs.FileSystem, dire
 		}
 		genesis, err := chain.DecodeGenesis(data)
 		if err == nil {
-			accounts, err = c.fetchAccounts(ctx, peer, genesis, excludePeer(peers, peer)...)
+			err = vfs.ReplaceFile(files, accountsPath, accountsPath+vfs.TemporarySuffix, func(file vfs.File) error {
+				if err := c.fetchAccounts(ctx, file, peer, genesis, excludePeer(peers, peer)...); err != nil {
+					return err
+				}
+				return vfs.ReplaceTail(file, int64(genesis.AccountCount)*chain.AccountSize)
+			})
 		}
 		return genesis, err
 	})
 	if err != nil {
 		return err
 	}
-	if err := statefile.Write(files, filepath.Join(directory, chain.AccountsFileName), accounts); err != nil {
-		return err
-	}
 	return statefile.Write(files, filepath.Join(directory, chain.GenesisFileName), genesis.Bytes())
 }
 
-// fetchAccounts asks fallbackPeers only if peer is slow or fails, so that a download usually holds one lease.
-func (c *Client) fetchAccounts(ctx context.Context, peer chain.ValidatorID, genesis *chain.Genesis, fallbackPeers ...chain.ValidatorID) (chain.Accounts, error) {
-	peers := append([]chain.ValidatorID{peer}, fallbackPeers...)
-	accounts := make(chain.Accounts, genesis.AccountCount*chain.AccountSize)
+// fetchAccounts writes the accounts to file. It asks fallbackPeers only if peer is slow or fails, so that a download usually holds one lease.
+func (c *Client) fetchAccounts(ctx context.Context, file vfs.File, peer chain.ValidatorID, genesis *chain.Genesis, fallbackPeers ...chain.ValidatorID) error {
+	peers, size := append([]chain.ValidatorID{peer}, fallbackPeers...), int64(genesis.AccountCount)*chain.AccountSize
 	var hasUsedFallback atomic.Bool
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChunks)
-	for index, destination := range splitChunks(accounts) {
+	for offset := int64(0); offset < size && groupContext.Err() == nil; offset += chain.SnapshotChunkSize {
 		group.Go(func() error {
 			return downloadFromAny(groupContext, c, peers, 0, func(ctx context.Context, peer chain.ValidatorID) ([]byte, error) {
-				return c.fetchAccountsChunk(ctx, peer, index)
+				return c.fetchAccountsChunk(ctx, peer, int(offset/chain.SnapshotChunkSize))
 			}, func(source chain.ValidatorID, chunk []byte) error {
-				if copy(destination, chunk); source != peer {
+				if source != peer {
 					hasUsedFallback.Store(true)
 				}
-				return nil
+				_, err := file.WriteAt(chunk, offset)
+				return err
 			})
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("download %s: %w", chain.AccountsFileName, err)
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return fmt.Errorf("download %s: %w", chain.AccountsFileName, err)
 	}
-	err := genesis.VerifyAccounts(accounts)
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, size)); err != nil {
+		return err
+	}
+	err := genesis.VerifyAccountsHash(chain.Hash(hasher.Sum(nil)))
 	if err != nil && hasUsedFallback.Load() { // Chunks have no hashes, so the wrong one may be from any source.
-		return c.fetchAccounts(ctx, peer, genesis)
+		return c.fetchAccounts(ctx, file, peer, genesis)
 	}
-	return accounts, err
+	return err
 }
 
 // fetchAccountsChunk waits while peer is busy. A slow download loses its lease between two requests,

@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // slowLink is a peer's Network whose replies pass through carry.
@@ -125,7 +126,10 @@ func TestSlowGenesisDownloadsSurviveLossOfLease(t *testing.T) {
 		var group sync.WaitGroup
 		for _, peer := range network.peers[1:] {
 			group.Go(func() {
-				_, err := peer.client.fetchAccounts(t.Context(), source.ID, genesis)
+				file, err := vfs.NewMemory().Open("/accounts", vfs.Create)
+				if err == nil {
+					err = peer.client.fetchAccounts(t.Context(), file, source.ID, genesis)
+				}
 				assert.NoError(t, err)
 			})
 		}

@@ -37,7 +37,7 @@ const (
 	// These match what snownet writes to its subdirectories. All other files there are the user's.
 	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName
 	snapshotEntryPattern = `[0-9a-f]{64}`
-	genesisEntryPattern  = `genesis\.json|accounts\.bin|(customer-accounts|restoration|unfinished-replays)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
+	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
 
 	loopbackHost = "127.0.0.1"
 )
