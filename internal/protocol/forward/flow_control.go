@@ -3,14 +3,22 @@ package forward
 import (
 	"math"
 
+	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 )
 
 // stateRoom adds the room of a proposer to its ack.
 func (f *Forwarder) stateRoom(ack *message.Ack) {
 	encodeRoom := func(class ageClass) uint16 { return uint16(min(max(f.batches.getRoom(class), 1), math.MaxUint16)) }
-	if f.isProposer() {
-		ack.RecentRoom, ack.OverdueRoom = encodeRoom(recentClass), encodeRoom(overdueClass)
+	if !f.isProposer() {
+		return
+	}
+	ack.RecentRoom, ack.OverdueRoom = encodeRoom(recentClass), encodeRoom(overdueClass)
+	q, maxDelay := &f.batches, f.step.Timing.MaxQueueDelay+f.peers.GetBlockInterval()
+	for _, list := range [...]*batchList{&q.ready[recentClass], &q.verifying, &q.unverified[recentClass]} {
+		if len(list.batches) > 0 && f.step.Now-list.batches[0].addedAt > maxDelay && f.step.Now-list.batches[0].bornAt < mempool.OverdueAge {
+			ack.RecentRoom, ack.OverdueRoom = 1, 1
+		}
 	}
 }
 

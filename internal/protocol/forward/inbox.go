@@ -41,12 +41,31 @@ type inbox struct {
 	seal      seal
 }
 
-// seal is the wait of the node's next block for the transfers that had arrived when it was due. It ends
-// after one more batch, so that a proposer that is short of CPU is not late as well.
+// seal is the wait of the node's next block for the transfers that had arrived when it was due. It ends after one
+// more batch or at deadline, so that a proposer that is short of CPU is not late as well.
 type seal struct {
 	isSet, needsBatch, awaitsBatch bool
+	deadline                       time.Duration
 	// flags say which kinds of transfers did not fit in that batch.
 	flags chain.BlockFlags
+}
+
+// awaitSeal returns the flags for the transfers that the next block leaves unverified, once it need not wait any longer.
+func (f *Forwarder) awaitSeal() (flags chain.BlockFlags, hasEnded bool) {
+	box, timing := &f.inbox, &f.step.Timing
+	if !box.seal.isSet {
+		box.seal = seal{isSet: true, needsBatch: f.countUnflushed() > 0, awaitsBatch: f.isVerifying(), deadline: f.step.Now + timing.MaxSealWait}
+		f.requestVerification()
+	}
+	if flags = box.seal.flags; box.seal.needsBatch || box.seal.awaitsBatch {
+		// A proposer whose verification has stalled stays silent, so that it is replaced.
+		if !f.step.AwaitDeadline(box.seal.deadline) || f.step.Now > box.flushedAt+timing.MaxVerifyTime {
+			return 0, false
+		}
+		flags = chain.FlagFull | chain.FlagBacklog
+	}
+	box.seal = seal{}
+	return flags, true
 }
 
 func (b *inbox) countTransfers() int { return len(b.recent) + len(b.overdue) + len(b.verifying) }
@@ -89,7 +108,7 @@ func (f *Forwarder) flushInbox(size int) {
 	for i := range box.verifying {
 		transfers = append(transfers, box.verifying[i].Transfer)
 	}
-	f.step.Output.VerifyTransfers = transfers
+	f.step.Output.VerifyTransfers, box.flushedAt = transfers, f.step.Now
 }
 
 func getLeftoverFlags(hasRecent, hasOverdue bool) chain.BlockFlags {
@@ -174,14 +193,13 @@ func (f *Forwarder) requestVerification() {
 	if box.seal.needsBatch {
 		f.flushInbox(minBatchSize)
 		hasRecent, hasOverdue := len(box.recent)+len(q.unverified[recentClass].batches) > 0, len(box.overdue)+len(q.unverified[overdueClass].batches) > 0
-		box.seal = seal{isSet: true, awaitsBatch: true, flags: getLeftoverFlags(hasRecent, hasOverdue)}
+		box.seal = seal{isSet: true, awaitsBatch: true, deadline: box.seal.deadline, flags: getLeftoverFlags(hasRecent, hasOverdue)}
 		return
 	}
 	isCollector := !f.isSoleProposer() && len(box.recent)+len(box.overdue) > 0
 	hasNotice := len(box.recent) > 0 && box.recent[0].notice != nil
 	if hasNotice || count >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+f.getSealInterval()) {
 		f.flushInbox(maxBatchSize)
-		box.flushedAt = f.step.Now
 	}
 }
 

@@ -55,15 +55,10 @@ type Selection struct {
 // SelectTransfers returns the transfers for a child of parent. Recent ones fill it up to sizeLimit, and a backlog up to
 // targetSize. It returns false until those that had arrived by its first call are verified. After true, call NoteProposal.
 func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimit int) (selection Selection, isReady bool) {
-	box, q := &f.inbox, &f.batches
-	if !box.seal.isSet {
-		box.seal = seal{isSet: true, needsBatch: f.countUnflushed() > 0, awaitsBatch: f.isVerifying()}
-		f.requestVerification()
-	}
-	if box.seal.needsBatch || box.seal.awaitsBatch {
+	q := &f.batches
+	if selection.Flags, isReady = f.awaitSeal(); !isReady {
 		return Selection{}, false
 	}
-	selection.Flags, box.seal = box.seal.flags, seal{}
 	f.sendPooled(true) // The other racers need what this one has collected.
 	f.refreshBatches(parent)
 	f.requeuePool(parent, func(route *mempool.Route) bool { return !route.IsBatched || !f.isProposer() }) // A backup that steps in has no copy of its batches.

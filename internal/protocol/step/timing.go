@@ -66,6 +66,10 @@ type Timing struct {
 	// EntryInterval and CollectorInterval are the least times between two batches of such a validator, unless one is full.
 	// VerdictBatchInterval replaces the second while batches get verdicts.
 	EntryInterval, CollectorInterval, VerdictBatchInterval time.Duration
+	// A block waits MaxSealWait for the verification of its transfers, or without limit once that has taken MaxVerifyTime.
+	MaxSealWait, MaxVerifyTime time.Duration
+	// A proposer asks for no more recent transfers while one has waited there for MaxQueueDelay and a block interval.
+	MaxQueueDelay time.Duration
 }
 
 // DefaultTiming returns the Timing of every node.
@@ -96,6 +100,7 @@ func DefaultTiming() Timing {
 
 		// Forwarding.
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
+		MaxSealWait: 80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
 	}
 }
 

@@ -11,13 +11,16 @@ import (
 // Past maxWaitingTransfers, about 50 ms of work, a request is refused and its sender asks another validator.
 const maxWaitingTransfers = 8192
 
+// A job takes no further request once it has minJobTransfers, since blocks and a proposer's batches wait behind it.
+const minJobTransfers = 1024
+
 // requester is who awaits the verdict on one batch.
 type requester struct {
 	id    chain.ValidatorID
 	stamp uint64
 }
 
-// server verifies the batches of peers. All that arrive during one job share the next.
+// server verifies the batches of peers. Those that arrive during one job share the next.
 type server struct {
 	waiting           verdict.Job
 	waitingRequesters []requester
@@ -43,10 +46,17 @@ func (v *Verifier) ReceiveRequest(from chain.ValidatorID, request *message.Verdi
 }
 
 func (v *Verifier) startRequests() {
-	if s := &v.server; s.job == nil && len(s.waitingRequesters) > 0 {
-		*s = server{job: &verdict.Job{Authority: v.authority, Transfers: s.waiting.Transfers, Parts: s.waiting.Parts}, requesters: s.waitingRequesters}
-		v.step.Output.Jobs = append(v.step.Output.Jobs, s.job)
+	s, partCount, transferCount := &v.server, 0, 0
+	if s.job != nil || len(s.waitingRequesters) == 0 {
+		return
 	}
+	for ; partCount < len(s.waiting.Parts) && transferCount < minJobTransfers; partCount++ {
+		transferCount += s.waiting.Parts[partCount].Count
+	}
+	s.job = &verdict.Job{Authority: v.authority, Transfers: s.waiting.Transfers[:transferCount], Parts: s.waiting.Parts[:partCount]}
+	s.waiting.Transfers, s.waiting.Parts = s.waiting.Transfers[transferCount:], s.waiting.Parts[partCount:]
+	s.requesters, s.waitingRequesters = s.waitingRequesters[:partCount], s.waitingRequesters[partCount:]
+	v.step.Output.Jobs = append(v.step.Output.Jobs, s.job)
 }
 
 func (v *Verifier) answerRequests() {
