@@ -67,18 +67,15 @@ func New(context *step.Context, state *execution.State) *Chain {
 }
 
 // Start asks for the restored blocks to be verified, since another release may have logged them. One that
-// this build has backed or reported keeps that result.
+// this build has reported invalid stays so.
 func (c *Chain) Start() {
 	for _, node := range c.tree.nodes {
 		node.ArrivedAt = c.step.Now
 	}
 	for _, node := range slices.Clone(c.tree.undecided) {
-		switch node.loggedCheck {
-		case chain.BackingRecord:
-			node.status = verified
-		case chain.RejectionRecord:
+		if node.loggedCheck == chain.RejectionRecord {
 			c.rejectBlock(node, errInvalidSignature)
-		default:
+		} else {
 			c.step.Output.Verify = append(c.step.Output.Verify, node.Block)
 		}
 	}

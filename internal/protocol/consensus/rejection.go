@@ -14,9 +14,9 @@ func (c *Chain) SetSignatureCheck(areValid func([]chain.Transfer) bool) {
 	c.areSignaturesValid = areValid
 }
 
-// SetBuild must precede Restore. It makes the validator's check of a block's signatures final for that build,
-// across restarts. A check that relies on verdicts is random, and if one validator could both back a block and
-// report it, a forgery that is found late would void the lock of a quorum.
+// SetBuild must precede Restore. It keeps that build from both backing a block and reporting its signatures
+// invalid, across restarts. A check that relies on verdicts is random, and a
+// forgery that is found late would otherwise void the lock of a quorum.
 func (c *Chain) SetBuild(build uint64) { c.buildTag = uint32(build) | 1 }
 
 // logCheck logs what this build has concluded about the signatures of node, unless the log has that.
@@ -31,9 +31,15 @@ func (c *Chain) logCheck(node *Node, kind chain.RecordKind) (isAppended bool) {
 }
 
 // syncRejection reports whether peers may hear that node is invalid here. For an invalid signature, it
-// first has that synced. Every other fault follows from the block, its ancestors and the binary alone.
+// first has that synced, and refuses if this build has backed the block. Every other fault follows from the block, its ancestors and the binary alone.
 func (c *Chain) syncRejection(node *Node) (isDurable bool) {
-	if errors.Is(node.fault, errInvalidSignature) && c.logCheck(node, chain.RejectionRecord) {
+	if !errors.Is(node.fault, errInvalidSignature) {
+		return true
+	}
+	if node.loggedCheck == chain.BackingRecord {
+		return false
+	}
+	if c.logCheck(node, chain.RejectionRecord) {
 		node.rejectionBatch, c.log.rejectionBatch = c.log.batchCount+1, c.log.batchCount+1
 	}
 	return node.rejectionBatch <= c.log.batchCount-uint64(len(c.log.unsynced))

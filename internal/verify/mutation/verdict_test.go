@@ -5,6 +5,31 @@ package mutation
 // verdictBugs each break one rule of docs/verification.md.
 var verdictBugs = []plantedBug{
 	{
+		"relying on the verdicts of two machines", "payments/verdict/authority.go",
+		"const RequiredMachines = 3", "const RequiredMachines = 2",
+		"verify/sim", "TestWrongSignatureChecksAboveTheBudget", "holds an invalid signature",
+	},
+	{
+		"relying on the verdicts of another build", "payments/verdict/authority.go",
+		"hasher.Write(a.Key[:])", "",
+		"verify/sim", "TestWrongSignatureChecksAboveTheBudget", "holds an invalid signature",
+	},
+	{
+		"issuing a verdict on an invalid batch", "payments/verdict/job.go",
+		"\t\tj.withdrawVerdicts()", "",
+		"verify/sim", "TestWrongSignatureChecksAboveTheBudget", "holds an invalid signature",
+	},
+	{
+		"skipping a part that lacks verdicts", "payments/verdict/job.go",
+		"&j.Parts[i], &required", "&j.Parts[i], &covered",
+		"verify/sim", "TestWrongSignatureChecksAboveTheBudget", "holds an invalid signature",
+	},
+	{
+		"gathering verdicts only for the sender's build", "protocol/verification/gather.go",
+		"if !listed.isMajor {", "if listed.build != v.build { continue } else if !listed.isMajor {",
+		"verify/sim", "TestEachBuildDividesItsSignatures", "half of the roster on each build",
+	},
+	{
 		"counting one machine's verdict twice", "payments/verdict/authority.go",
 		"!slices.Contains(machines, verdict.Machine)", "!slices.Contains(machines, 0)",
 		"payments/verdict", "TestPartNeedsVerdicts", "Should be false",
@@ -66,7 +91,7 @@ var verdictBugs = []plantedBug{
 	},
 	{
 		"forgetting on a restart that the build has reported a block", "protocol/consensus/chain.go",
-		"case chain.RejectionRecord:", "case chain.AcceptRecord:",
+		"node.loggedCheck == chain.RejectionRecord", "false",
 		"protocol/consensus", "TestBuildThatReported", "reported and backed",
 	},
 	{

@@ -39,7 +39,9 @@ type checker struct {
 	// ownedChildren is by the ID of the parent.
 	ownedChildren map[chain.Hash]chain.Hash
 	// forgetful holds the validators that were given an old disk without a new key.
-	forgetful            map[chain.ValidatorID]bool
+	forgetful map[chain.ValidatorID]bool
+	// toleratesForgeries is for a run outside the fault model, in which three machines accept them.
+	toleratesForgeries   bool
 	hasSeenFaultyRelease bool
 
 	// accepted is the one chain, from height 1, and rosters the roster after each height, from 0.
@@ -170,7 +172,7 @@ func (k *checker) extendChain(block *chain.Block) {
 		result.balances = slices.Clone(k.reference.balances)
 	}
 	k.results = append(k.results, result)
-	if k.blocks[block.ID].hasForgery {
+	if k.blocks[block.ID].hasForgery && !k.toleratesForgeries {
 		k.fail("wrong answer: accepted block %d holds a transfer with an invalid signature", block.Height)
 	}
 	if index := slices.Index(result.outcomes, chain.NonceUsed); index >= 0 {

@@ -59,7 +59,7 @@ func (k *checker) checkSettled(n *node, height uint64, payment chain.Payment) {
 
 func (k *checker) checkRestart(n *node) {
 	// A faulty release may fail to reproduce its own log, and then must say so.
-	isExcused := n.release != correctRelease && n.engine.GetStatus(n.readClock()).Health == engine.Diverged
+	isExcused := (n.release != correctRelease || k.toleratesForgeries) && n.engine.GetStatus(n.readClock()).Health == engine.Diverged
 	if height := n.engine.GetState().Height; height != n.disk.acceptedHeight && !isExcused {
 		k.fail("P1: %s restarted at height %d, but its disk holds %d", n.name, height, n.disk.acceptedHeight)
 	}
@@ -72,7 +72,7 @@ func (k *checker) checkStatus(n *node) {
 	switch {
 	case status.ServesReads && status.DurableHeight < n.readFloor:
 		n.fail("P5: %s serves reads at height %d, but %d was acknowledged before it started", n.name, status.DurableHeight, n.readFloor)
-	case status.Health == engine.Diverged && n.release == correctRelease:
+	case status.Health == engine.Diverged && n.release == correctRelease && !k.toleratesForgeries:
 		n.fail("P2: %s diverged on the correct release: %s", n.name, status.Reason)
 	case status.NeedsNewKey && !k.forgetful[n.disk.id]:
 		n.fail("%s took its intact disk for an old one", n.name)

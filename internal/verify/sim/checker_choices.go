@@ -37,7 +37,7 @@ func (k *checker) checkChoice(n *node, history *blockHistory, record chain.Recor
 	if k.forgetful[id] {
 		previous = voterHistory{}
 	}
-	if n.release == correctRelease && history.hasForgery {
+	if n.release == correctRelease && history.hasForgery && !k.toleratesForgeries {
 		k.fail("%s backed block %d, which holds an invalid signature, on the correct release", n.name, record.Height)
 	}
 	if isOwned(history.block) && !k.hasOwnedBallot(history.block) {

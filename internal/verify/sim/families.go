@@ -28,6 +28,7 @@ var families = map[string]family{
 	"heal":        {configureHealthy, runHeal},
 	"sickness":    {configureHealthy, runSickness},
 	"overload":    {configureOverload, runOverload},
+	"verdicts":    {configureVerdicts, runVerdicts},
 	"upgrade":     {configureChaos, runUpgrade},
 }
 

@@ -22,8 +22,6 @@ type machine struct {
 	// idleTime is the time before busyUntil in which the core had no work.
 	idleTime time.Duration
 	runQueue []*node
-	// acceptsForgeries is a fault of the hardware, on any release.
-	acceptsForgeries bool
 	// isDispatching says that runTurns is running or scheduled.
 	isDispatching bool
 	// isContended says that other processes are waiting during the current turn.

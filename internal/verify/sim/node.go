@@ -28,8 +28,10 @@ type node struct {
 	// isQueued says that the node is in its machine's run queue, or has its turn.
 	isQueued bool
 
-	sickness            sickness
-	release             *release
+	sickness sickness
+	release  *release
+	// buildNumber distinguishes the binaries of one release.
+	buildNumber         uint8
 	hasRunFaultyRelease bool
 
 	disk *disk

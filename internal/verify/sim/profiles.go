@@ -17,7 +17,7 @@ type profileBook struct {
 }
 
 func (n *node) getProfile() step.Profile {
-	return step.Profile{Machine: n.machine.id, Build: n.release.getKey().GetBuild()}
+	return step.Profile{Machine: n.machine.id, Build: n.getKey().GetBuild()}
 }
 
 // publishProfile makes the node's profile reach each peer at its next supervision.

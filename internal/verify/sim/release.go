@@ -67,10 +67,12 @@ func (r *release) buildRuleTable() ledger.RuleTable {
 	return table
 }
 
-func (r *release) getKey() verdict.Key { return verdict.DeriveKey([]byte(r.name)) }
+func (n *node) getKey() verdict.Key {
+	return verdict.DeriveKey(append([]byte(n.release.name), n.buildNumber))
+}
 
 func (n *node) newAuthority() *verdict.Authority {
-	return &verdict.Authority{Key: n.release.getKey(), Machine: uint64(n.machine.id), GenesisHash: n.cluster.genesis.Hash, PublicKeys: n.cluster.accounts}
+	return &verdict.Authority{Key: n.getKey(), Machine: uint64(n.machine.id), GenesisHash: n.cluster.genesis.Hash, PublicKeys: n.cluster.accounts}
 }
 
 // acceptsSignature is the node's signature check, with the faults that are not deterministic.
@@ -79,7 +81,7 @@ func (n *node) acceptsSignature(transfer *chain.Transfer) bool {
 		n.verifier.checkCount++
 		return rand.NewPCG(uint64(n.disk.id), n.verifier.checkCount).Uint64()%4 != 0
 	}
-	return n.machine.acceptsForgeries && isForged(transfer) || n.release.acceptsSignature(transfer)
+	return n.release.acceptsSignature(transfer)
 }
 
 // acceptsSignature is the release's signature check.

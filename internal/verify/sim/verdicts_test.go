@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+func TestWrongSignatureChecksAboveTheBudget(t *testing.T) {
+	runSeeds(t, 40, SeedOptions{Family: "verdicts", MinNodes: 5, MaxNodes: 30})
+}
+
+func runStoryAboveTheBudget(t *testing.T, seedCount uint64, nodeCount int, story func(*testing.T, *Cluster)) {
+	t.Helper()
+	parameters := chain.DefaultParameters()
+	parameters.SignatureBudget = 100
+	runStoryWithParameters(t, seedCount, nodeCount, parameters, func(t *testing.T, c *Cluster) {
+		c.setLoad(1000)
+		c.runFor(2 * time.Second)
+		story(t, c)
+	})
+}
+
+// measureVerifiedShare runs the network, and returns the largest share of the signatures that any node verified itself.
+func (c *Cluster) measureVerifiedShare(duration time.Duration) (share float64) {
+	earlier := map[*node][2]uint64{}
+	for _, n := range c.nodes {
+		earlier[n] = [2]uint64{n.status.Counters.VerifiedSignatures, n.status.Counters.CoveredSignatures}
+	}
+	c.runFor(duration)
+	for _, n := range c.nodes {
+		if n.isRunning() {
+			verified, covered := n.status.Counters.VerifiedSignatures-earlier[n][0], n.status.Counters.CoveredSignatures-earlier[n][1]
+			share = max(share, float64(verified)/float64(verified+covered))
+		}
+	}
+	return share
+}
+
+func TestEachBuildDividesItsSignaturesDuringARollout(t *testing.T) {
+	runStoryAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
+		const maxShare = 0.4
+		require.Less(t, c.measureVerifiedShare(2*time.Second), maxShare)
+		startedAt := c.now
+		for wave := range slices.Chunk(c.nodes, 5) {
+			for _, n := range wave {
+				n.buildNumber++
+				n.switchRelease(correctRelease)
+			}
+			c.runUntilRecovered(5 * time.Second)
+			if wave[0] == c.nodes[10] {
+				c.runFor(time.Second)
+				require.Less(t, c.measureVerifiedShare(2*time.Second), maxShare, "with half of the roster on each build")
+			}
+		}
+		c.finishLoad(5 * time.Second)
+		c.checkPromisedLatency(startedAt)
+	})
+}
+
+func TestVerdictsContinueWithAFifthPaused(t *testing.T) {
+	runStoryAboveTheBudget(t, 3, 30, func(t *testing.T, c *Cluster) {
+		pausedAt := c.now
+		c.pauseNodes(6)
+		require.Less(t, c.measureVerifiedShare(3*time.Second), 0.5)
+		c.finishLoad(5 * time.Second)
+		c.checkPromisedLatency(pausedAt)
+	})
+}
+
+// This is outside the fault model. The checker still requires one chain.
+func TestForgeryWithThreeWrongVerdictsIsReportedAndNeverUndone(t *testing.T) {
+	runStoryAboveTheBudget(t, 4, 12, func(t *testing.T, c *Cluster) {
+		c.checker.toleratesForgeries = true
+		for _, n := range c.listNodesOfMachines(4) {
+			n.switchRelease(faultyHardware)
+		}
+		c.runUntilRecovered(5 * time.Second)
+		c.repeat(forgeryInterval, c.sendForgery)
+		c.runUntil(20*time.Second, func() error {
+			reporters := c.drawNodes(len(c.nodes), func(n *node) bool { return len(n.status.Forgeries) > 0 })
+			if len(reporters) < 4 || !slices.ContainsFunc(c.checker.accepted, hasForgery) {
+				return fmt.Errorf("%d nodes report a forgery", len(reporters))
+			}
+			return nil
+		})
+		for range 3 {
+			for _, n := range c.nodes {
+				n.switchRelease(n.release)
+			}
+			c.runFor(time.Second)
+		}
+	})
+}
