@@ -45,7 +45,14 @@ func runVerdicts(cluster *Cluster, options SeedOptions) {
 	c.repeat(forgeryInterval, c.sendForgery)
 	c.runFor(2 * time.Second)
 	for _, n := range targets {
-		c.schedule(c.drawDuration(0, 2*time.Second), n.rollBackRelease)
+		c.schedule(c.drawDuration(0, 2*time.Second), func() {
+			// With lost keys, every remaining validator may have to report the forgery, which takes another build.
+			if faulty == faultyHardware && c.RosterChanges && !n.hasLeft {
+				n.buildNumber += 2
+				n.switchRelease(correctRelease)
+			}
+			n.rollBackRelease()
+		})
 	}
 	c.run()
 }
