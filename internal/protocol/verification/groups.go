@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 const (
@@ -85,18 +86,17 @@ func hasEnoughMachines(candidates []candidate) bool {
 	return false
 }
 
-// orderCandidates puts the node's own site first, and the proposers last in each half. Both halves begin at the
+// orderCandidates puts the node's own site first, and the proposers' machines last in each half. Both halves begin at the
 // fraction that the node's index is of its site, so that the senders of a site ask different validators.
 func (v *Verifier) orderCandidates(candidates []candidate, siteIndex, siteSize int) (ordered []candidate) {
-	isProposer := func(listed candidate) bool {
-		slot, _ := v.peers.GetRoster().FindSlot(listed.id)
-		return slices.Contains(v.peers.GetRoles().Proposers, slot)
+	hasProposer := func(listed candidate) bool {
+		return slices.ContainsFunc(v.peers.GetRoles().Proposers, func(slot roster.Slot) bool { return uint64(v.peers.GetMachine(slot)) == listed.machine })
 	}
 	for _, isLocal := range []bool{true, false} {
 		half := slices.DeleteFunc(slices.Clone(candidates), func(listed candidate) bool { return listed.isLocal != isLocal })
 		var proposers []candidate
 		for offset := range half {
-			if listed := half[(siteIndex*len(half)/siteSize+offset)%len(half)]; isProposer(listed) {
+			if listed := half[(siteIndex*len(half)/siteSize+offset)%len(half)]; hasProposer(listed) {
 				proposers = append(proposers, listed)
 			} else {
 				ordered = append(ordered, listed)
@@ -105,4 +105,26 @@ func (v *Verifier) orderCandidates(candidates []candidate, siteIndex, siteSize i
 		ordered = append(ordered, proposers...)
 	}
 	return ordered
+}
+
+// openStreams opens the streams to the first verifiers of a node that is about to become a collector. So its first
+// batches wait for no handshake, even if the load rises from nothing.
+func (v *Verifier) openStreams() {
+	wasCollector, next := v.gatherer.isCollector, v.peers.GetNextRoles()
+	v.gatherer.isCollector = slices.ContainsFunc(v.peers.GetRoles().Collectors, v.peers.IsSelf) || next != nil && slices.ContainsFunc(next.Collectors, v.peers.IsSelf)
+	if wasCollector || !v.gatherer.isCollector || v.authority == nil {
+		return
+	}
+	for _, listed := range v.listGroups() {
+		trial := need{group: listed}
+		if listed.build == v.build {
+			trial.verdicts = []chain.Verdict{{Machine: v.authority.Machine}}
+		}
+		for len(trial.verdicts) < verdict.RequiredMachines {
+			chosen, _ := v.chooseVerifier(&trial)
+			if trial.verdicts = append(trial.verdicts, chain.Verdict{Machine: chosen.machine}); chosen.id != 0 {
+				v.step.Output.Messages = append(v.step.Output.Messages, step.Message{To: chosen.id})
+			}
+		}
+	}
 }

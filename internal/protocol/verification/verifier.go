@@ -80,6 +80,7 @@ func (v *Verifier) Step() {
 		}
 		output.Jobs = append(output.Jobs, job)
 	}
+	v.openStreams()
 	v.startRequests()
 	v.startSuspect()
 }

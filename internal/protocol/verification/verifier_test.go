@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/message"
@@ -313,4 +314,19 @@ func TestLateForgeryIsCheckedAndReportedButRejectsNothing(t *testing.T) {
 	require.Len(t, f.ListForgeries(), 1)
 	require.Equal(t, transfers[7].Payment, f.ListForgeries()[0].Payment)
 	require.True(t, f.Chain.FindNode(block.ID).IsAttached(), "rejected a block that it has backed")
+}
+
+func TestNewCollectorOpensTheStreamsToItsVerifiers(t *testing.T) {
+	f := newFixture(t, 18)
+	_, slot := f.Peers.GetSelf()
+	f.Peers.GetRoles().Collectors = []roster.Slot{slot}
+	var opened []chain.ValidatorID
+	for range 2 {
+		f.Step()
+		for _, sent := range f.PopOutput().Messages {
+			opened = append(opened, sent.To)
+		}
+	}
+	f.Gather(buildTransfers(peakCount))
+	require.ElementsMatch(t, slices.Collect(maps.Keys(f.popRequests())), opened)
 }
