@@ -19,7 +19,7 @@ var deriveBuildKey = sync.OnceValues(func() (verdict.Key, error) {
 	if err != nil {
 		return verdict.Key{}, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // It was only read.
 	hasher := sha256.New()
 	// The prefix keeps the key from following from the binary's published checksum.
 	hasher.Write([]byte("backend " + signature.GetBackend() + "\n"))
