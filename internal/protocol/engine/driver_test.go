@@ -74,7 +74,7 @@ func newRacingScript(t testing.TB, proposerCount int) *script {
 	// The engine under test is the last in rank, so that it proposes only if a script names it or waits.
 	members := roster.New(s.genesis.Parameters.Depth, validators, 1)
 	for _, validator := range validators {
-		if proposer.AssignRoles(s.genesis, members, 1, validator, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == 5-proposerCount {
+		if proposer.AssignRoles(s.genesis, members, 1, validator, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }, proposer.Placement{}).Rank == 5-proposerCount {
 			s.self = validator
 		} else {
 			s.peers[peerNames[len(s.peers)]] = validator

@@ -187,6 +187,7 @@ func (e *Engine) applyChanges() {
 		e.membership.NoteCommitted(changes.Committed)
 	}
 	e.verifier.NoteChanges(&changes)
+	e.peers.SetNeedsCommonBuild(e.verifier.IsOverBudget())
 	e.forwarder.NoteChanges(&changes)
 	e.proposer.NoteChanges(&changes)
 	e.peers.Refresh()

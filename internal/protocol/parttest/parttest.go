@@ -60,7 +60,7 @@ func NewInSites(t testing.TB, rosterSize, siteCount int, id chain.ValidatorID) *
 		Timing: step.DefaultTiming(), ReadWallClock: func() time.Time { return time.Time{} },
 	}}
 	for _, v.Self = range validators {
-		if v.Self.ID == id || id == 0 && proposer.AssignRoles(genesis, state.Roster, 1, v.Self, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }).Rank == rosterSize-1 {
+		if v.Self.ID == id || id == 0 && proposer.AssignRoles(genesis, state.Roster, 1, v.Self, 0, func(roster.Slot) proposer.Standing { return proposer.Fit }, proposer.Placement{}).Rank == rosterSize-1 {
 			break
 		}
 	}

@@ -88,11 +88,14 @@ func (v *View) refreshRoles() {
 		return
 	}
 	isNewTerm := r.current.Proposers == nil || nextTerm != r.nextTerm || term != r.term
-	previousRank := r.current.Rank
+	if r.current.Proposers == nil || term != r.term {
+		v.findUnsuitable()
+	}
+	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable}
 	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, rosterFrom: rosterFrom}
-	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding)
+	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding, placement)
 	if nextTerm != term {
-		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*termLength, v.step.Self, 0, v.getStanding)
+		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*termLength, v.step.Self, 0, v.getStanding, placement)
 	}
 	if isNewTerm || r.current.Rank != previousRank && IsOnStandby(&r.current) {
 		v.openRelayStreams()

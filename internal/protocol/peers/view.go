@@ -53,6 +53,7 @@ type View struct {
 	topology    relay.Topology
 
 	roles            roleState
+	suitability      suitability
 	demotions        map[chain.ValidatorID]Demotion
 	invalidProposals []InvalidProposal
 }

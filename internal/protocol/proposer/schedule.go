@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 const (
@@ -53,7 +54,7 @@ func GetTermLength(parameters *chain.Parameters) uint64 {
 type Roles struct {
 	// Proposers race at this height. There is one, unless the genesis asks for more.
 	Proposers []roster.Slot
-	// Backups are the next in rank. The first ones are in different sites.
+	// Backups are the next in rank. The first ones are in different sites, and all are on different machines.
 	Backups []roster.Slot
 	// Collectors are in the node's own site, and RemoteCollectors in the others.
 	Collectors, RemoteCollectors []roster.Slot
@@ -73,9 +74,23 @@ const (
 	Suspected
 )
 
+// Placement says where validators run. With the zero value, each has a suitable machine of its own.
+type Placement struct {
+	GetMachine func(roster.Slot) step.MachineID
+	// IsUnsuitable reports whether the validator should collect only if no other can. Nodes need not agree on it.
+	IsUnsuitable func(roster.Slot) bool
+}
+
+func (p Placement) getMachine(slot roster.Slot) step.MachineID {
+	if p.GetMachine == nil {
+		return step.MachineID(slot)
+	}
+	return p.GetMachine(slot)
+}
+
 // AssignRoles computes the roles at height for the validator self. The incumbent, whom the parent
 // block names, remains the proposer unless it is 0 or no member.
-func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, incumbent chain.ValidatorID, getStanding func(roster.Slot) Standing) Roles {
+func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, incumbent chain.ValidatorID, getStanding func(roster.Slot) Standing, placement Placement) Roles {
 	var byStanding [Suspected + 1][]roster.Slot
 	for _, slot := range rankSlots(genesis.Hash, height/GetTermLength(&genesis.Parameters), members.SlotCount()) {
 		if standing := getStanding(slot); members.GetMember(slot).IsActive(height) {
@@ -83,41 +98,42 @@ func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, 
 		}
 	}
 	roles := Roles{Rank: -1}
-	roles.assignCollectors(members, byStanding[Fit], self.Site)
-
 	order := slices.Concat(byStanding[Fit], byStanding[Demoted])
 	if slot, found := members.FindSlot(incumbent); found && members.GetMember(slot).IsActive(height) {
 		order = slices.Insert(slices.DeleteFunc(order, func(other roster.Slot) bool { return other == slot }), 0, slot)
 	}
 	proposerCount := min(genesis.Parameters.Proposers, len(order))
-	spreadOverSites(members, order[:min(len(order), max(len(byStanding[Fit]), proposerCount))], proposerCount+maxBackups)
+	fit := order[:min(len(order), max(len(byStanding[Fit]), proposerCount))]
+	siteCount := spreadOver(fit, 1, proposerCount+maxBackups, func(slot roster.Slot) string { return members.GetMember(slot).Site })
+	spreadOver(fit, siteCount, proposerCount+maxBackups, placement.getMachine)
 	roles.Proposers = slices.Clone(order[:proposerCount])
 	roles.Backups = slices.Clone(order[proposerCount:min(len(order), proposerCount+maxBackups)])
+	roles.assignCollectors(members, byStanding[Fit], self.Site, placement)
 	if index := slices.IndexFunc(order, func(slot roster.Slot) bool { return members.GetMember(slot).ID == self.ID }); index >= 0 {
 		roles.Rank = max(0, index+1-proposerCount)
 	}
 	return roles
 }
 
-// spreadOverSites moves the best-ranked validator of each site to the front of order, for at most count sites.
-func spreadOverSites(members *roster.Roster, order []roster.Slot, count int) {
-	for front := 1; front < min(count, len(order)); front++ {
+// spreadOver fills order[front:count] with the best-ranked validators whose key differs from that of all before
+// them. It returns the index at which it ran out of keys, or count.
+func spreadOver[Key comparable](order []roster.Slot, front, count int, getKey func(roster.Slot) Key) int {
+	for ; front < min(count, len(order)); front++ {
 		index := slices.IndexFunc(order[front:], func(candidate roster.Slot) bool {
-			return !slices.ContainsFunc(order[:front], func(chosen roster.Slot) bool {
-				return members.GetMember(chosen).Site == members.GetMember(candidate).Site
-			})
+			return !slices.ContainsFunc(order[:front], func(chosen roster.Slot) bool { return getKey(chosen) == getKey(candidate) })
 		})
 		if index < 0 {
-			return
+			break
 		}
 		chosen := order[front+index]
 		copy(order[front+1:], order[front:front+index])
 		order[front] = chosen
 	}
+	return front
 }
 
-// assignCollectors takes each site's collectors from the end of order, away from the proposers.
-func (r *Roles) assignCollectors(members *roster.Roster, order []roster.Slot, localSite string) {
+// assignCollectors takes each site's collectors from the end of order, if possible on suitable machines without another role.
+func (r *Roles) assignCollectors(members *roster.Roster, order []roster.Slot, localSite string, placement Placement) {
 	siteSizes := map[string]int{}
 	for _, slot := range order {
 		siteSizes[members.GetMember(slot).Site]++
@@ -130,14 +146,27 @@ func (r *Roles) assignCollectors(members *roster.Roster, order []roster.Slot, lo
 		}
 		r.SenderCount += size
 	}
-	for _, slot := range slices.Backward(order) {
-		site := members.GetMember(slot).Site
-		switch openCounts[site]--; {
-		case openCounts[site] < 0:
-		case site == localSite:
-			r.Collectors = append(r.Collectors, slot)
-		default:
-			r.RemoteCollectors = append(r.RemoteCollectors, slot)
+	holders := slices.Concat(r.Proposers, r.Backups[:min(len(r.Backups), 2)])
+	hasOwnMachine := func(slot roster.Slot) bool {
+		return !slices.ContainsFunc(holders, func(holder roster.Slot) bool { return placement.getMachine(holder) == placement.getMachine(slot) })
+	}
+	for _, isEligible := range []func(roster.Slot) bool{
+		func(slot roster.Slot) bool {
+			return (placement.IsUnsuitable == nil || !placement.IsUnsuitable(slot)) && hasOwnMachine(slot)
+		},
+		hasOwnMachine,
+		func(slot roster.Slot) bool { return !slices.Contains(holders, slot) },
+	} {
+		for _, slot := range slices.Backward(order) {
+			site := members.GetMember(slot).Site
+			if openCounts[site] == 0 || !isEligible(slot) {
+				continue
+			}
+			if openCounts[site], holders = openCounts[site]-1, append(holders, slot); site == localSite {
+				r.Collectors = append(r.Collectors, slot)
+			} else {
+				r.RemoteCollectors = append(r.RemoteCollectors, slot)
+			}
 		}
 	}
 }

@@ -3,12 +3,15 @@ package proposer
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
@@ -28,7 +31,7 @@ func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
 					return Suspected
 				}
 				return Fit
-			})
+			}, Placement{})
 			if rankCounts[roles.Rank]++; roles.Rank == 0 {
 				proposerSites[self.Site] = true
 			}
@@ -43,6 +46,33 @@ func TestLiveValidatorsAgreeOnRolesAndHaveDistinctRanks(t *testing.T) {
 		}
 		if count := genesis.Parameters.Proposers; rankCounts[0] != count || len(proposerSites) != count || len(rankCounts) != len(genesis.Validators)-count+1 {
 			t.Fatalf("rank counts are %v in %d proposer sites, expected %d proposers in as many sites and unique backups", rankCounts, len(proposerSites), count)
+		}
+	})
+}
+
+func TestRolesGoToDifferentSuitableMachines(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const validatorsPerMachine = 4
+		genesis, siteCount := &chain.Genesis{Parameters: chain.DefaultParameters()}, rapid.IntRange(1, 3).Draw(t, "sites")
+		for i := range siteCount * validatorsPerMachine * rapid.IntRange(14, 60).Draw(t, "machines in a site") {
+			genesis.Validators = append(genesis.Validators, chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i/validatorsPerMachine%siteCount)})
+		}
+		isAllBusy := rapid.Bool().Draw(t, "all are busy")
+		placement := Placement{
+			GetMachine:   func(slot roster.Slot) step.MachineID { return step.MachineID(slot / validatorsPerMachine) },
+			IsUnsuitable: func(slot roster.Slot) bool { return isAllBusy || int(slot)/validatorsPerMachine/siteCount%2 == 0 },
+		}
+		height := rapid.Uint64Range(1, 1e6).Draw(t, "height")
+		roles := AssignRoles(genesis, roster.New(32, genesis.Validators, 1), height, genesis.Validators[0], 0, func(roster.Slot) Standing { return Fit }, placement)
+		collectors := slices.Concat(roles.Collectors, roles.RemoteCollectors)
+		require.Len(t, collectors, roles.SenderCount)
+		require.Equal(t, isAllBusy, slices.ContainsFunc(collectors, placement.IsUnsuitable))
+		for _, holders := range [][]roster.Slot{slices.Concat(roles.Proposers, roles.Backups), slices.Concat(roles.Proposers, roles.Backups[:2], collectors)} {
+			machines := map[step.MachineID]bool{}
+			for _, slot := range holders {
+				machines[placement.GetMachine(slot)] = true
+			}
+			require.Len(t, machines, len(holders))
 		}
 	})
 }

@@ -14,7 +14,7 @@ func (c *Cluster) listCollectorFifth() []*node {
 	getStanding := func(roster.Slot) proposer.Standing { return proposer.Fit }
 	targets := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
 		slot, _ := members.FindSlot(n.disk.id)
-		roles := proposer.AssignRoles(c.genesis, members, incumbent.status.DecidedHeight+1, n.getValidator(), incumbent.disk.id, getStanding)
+		roles := proposer.AssignRoles(c.genesis, members, incumbent.status.DecidedHeight+1, n.getValidator(), incumbent.disk.id, getStanding, proposer.Placement{})
 		return n != incumbent && !slices.Contains(roles.Collectors, slot)
 	})
 	return append(targets, c.drawNodes(len(c.nodes)/stoppedDivisor-len(targets), func(n *node) bool { return !slices.Contains(targets, n) })...)

@@ -60,7 +60,7 @@ func (c *Cluster) listBestRanked(count int) []*node {
 	incumbent := c.findProposer()
 	return c.drawNodes(count, func(n *node) bool {
 		getStanding := func(roster.Slot) proposer.Standing { return proposer.Fit }
-		return proposer.AssignRoles(c.genesis, c.checker.getRoster(), incumbent.status.DecidedHeight+1, n.getValidator(), incumbent.disk.id, getStanding).Rank < count
+		return proposer.AssignRoles(c.genesis, c.checker.getRoster(), incumbent.status.DecidedHeight+1, n.getValidator(), incumbent.disk.id, getStanding, proposer.Placement{}).Rank < count
 	})
 }
 

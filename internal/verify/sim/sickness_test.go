@@ -102,7 +102,7 @@ func TestRacersThatAllCannotRelayMakeRoom(t *testing.T) {
 		require.False(t, slices.Contains(racers, backups[0]), "the racer %s sent the notice", backups[0].name)
 
 		members, first := c.checker.getRoster(), c.findProposer()
-		order := proposer.AssignRoles(c.genesis, members, c.checker.acknowledgedHeight+1, first.getValidator(), first.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit })
+		order := proposer.AssignRoles(c.genesis, members, c.checker.acknowledgedHeight+1, first.getValidator(), first.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit }, proposer.Placement{})
 		index := slices.IndexFunc(order.Proposers, func(slot roster.Slot) bool { return backups[0].engine.HasMissedAck(members.GetMember(slot).ID) })
 		c.requireDemotion(c.nodesByID[members.GetMember(order.Proposers[max(index, 0)]).ID], since+2*time.Second-c.now)
 		require.LessOrEqual(t, c.now-since, 2*time.Second)
@@ -130,7 +130,7 @@ func TestRacersThatAllCannotRelayDelayNoTransfer(t *testing.T) {
 func TestOmissionIsShownToEveryBackup(t *testing.T) {
 	runOnReferenceMachines(t, "all", 1, func(_ *testing.T, c *Cluster) {
 		sick := c.findProposer()
-		order := proposer.AssignRoles(c.genesis, c.checker.getRoster(), 1, sick.getValidator(), sick.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit })
+		order := proposer.AssignRoles(c.genesis, c.checker.getRoster(), 1, sick.getValidator(), sick.disk.id, func(roster.Slot) proposer.Standing { return proposer.Fit }, proposer.Placement{})
 		sick.sickness.omittedPercent = 10
 		for _, slot := range order.Backups[:peers.StandbyCount] {
 			c.nodesByID[c.checker.getRoster().GetMember(slot).ID].sickness.omittedPercent = 10

@@ -1,0 +1,42 @@
+package peers
+
+import (
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// suitability says which members should get no heavy role.
+type suitability struct {
+	// needsCommonBuild says that validators rely on verdicts, which count only within one build.
+	needsCommonBuild bool
+	// The fields below are as of the start of the term. Later a member's load includes the cost of its own role.
+	commonBuild uint64
+	unsuitable  snow.Set
+}
+
+// SetNeedsCommonBuild says whether the load is so high that roles should go to the commonest build.
+func (v *View) SetNeedsCommonBuild(isNeeded bool) { v.suitability.needsCommonBuild = isNeeded }
+
+// HasUnsuitableBuild reports whether roles should go to the commonest build, and the member in slot runs another.
+func (v *View) HasUnsuitableBuild(slot roster.Slot) bool {
+	return v.suitability.needsCommonBuild && v.GetProfile(slot).Build != v.suitability.commonBuild
+}
+
+func (v *View) isUnsuitable(slot roster.Slot) bool { return v.suitability.unsuitable.Contains(slot) }
+
+func (v *View) findUnsuitable() {
+	s, counts := &v.suitability, map[uint64]int{}
+	for _, slot := range v.population {
+		build := v.GetProfile(slot).Build
+		if counts[build]++; counts[build] > counts[s.commonBuild] {
+			s.commonBuild = build
+		}
+	}
+	s.unsuitable = nil
+	for _, slot := range v.population {
+		if v.GetLoad(slot) == liveness.FullLoad || v.HasUnsuitableBuild(slot) || v.topology.IsOnRootMachine(slot) {
+			s.unsuitable.Add(slot)
+		}
+	}
+}
