@@ -10,6 +10,6 @@ Found by a model that tested [the fix that caused it](bug-drain-drops-pending-be
 
 **Test.** `TestConnectedLeaverWithAStaleRosterIsRetired`, an expected failure on the observed status. It needs that evidence added once a status has it.
 
-**A second cause.** A timeout of 20 s later replaced the test for being connected, but `open_drains.py --case full-disk-stale-roster` still timed out, 3 of 3 times. A node that is far behind cannot request its leave, and no eviction leaves fewer than three validators. The roster thus stays at three, and the other leaver cannot go without costing the quorum. This is the known issue `drain-below-three-awaits-eviction`, with the expected failure `TestDrainToOneValidatorEndsIfALeaverHasAFullDisk`. Draining such a node before the others is untried.
+**A second cause.** A timeout of 20 s later replaced the test for being connected, but `open_drains.py --case full-disk-stale-roster` still timed out, 3 of 3 times. A node that is far behind cannot request its leave, and no eviction leaves fewer than three validators. The roster thus stays at three, and the other leaver cannot go without costing the quorum. Such a node now requests its leave at the height that its peers report, from every live member, since it does not know the proposer (`TestDrainToOneValidatorEndsIfALeaverHasAFullDisk`).
 
 **The timeout's start.** It first began at the eviction, so `--case narrow-link` needed 60 s plus 20 s, and missed its limit of 75 s. It now begins when the drain first sees the node behind, and that case passes (one run).

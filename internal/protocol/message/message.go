@@ -5,7 +5,7 @@
 //	answer     round(8) heldNanoseconds(8) sequence(8) heardSequence(8) acceptedHeight(8)
 //	           greatestHeight(8) diskChecked(1) branch heartbeats
 //	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
-//	offer      stamp(8) process(8) tipHeight(8)
+//	offer      stamp(8) process(8) tipHeight(8) roundTripNanoseconds(8)
 //	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
 //	fetch      blockID(32) heldChunks(4)
 //	change     rosterChange
@@ -20,6 +20,7 @@ package message
 
 import (
 	"encoding/binary"
+	"time"
 
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
@@ -162,14 +163,18 @@ func ReadAck(reader *wire.Reader) Ack {
 }
 
 // Offer tells the proposer that the sender's process is ready to succeed it.
-type Offer struct{ Stamp, Process, TipHeight uint64 }
+type Offer struct {
+	Stamp, Process, TipHeight uint64
+	// RoundTrip is the sender's usual one, which is least in the central site.
+	RoundTrip time.Duration
+}
 
 // AppendEncoded appends the packet's body.
 func (o Offer) AppendEncoded(buffer []byte, _ int) []byte {
-	return appendUint64s(buffer, o.Stamp, o.Process, o.TipHeight)
+	return appendUint64s(buffer, o.Stamp, o.Process, o.TipHeight, uint64(o.RoundTrip))
 }
 
 // ReadOffer reads what Offer.AppendEncoded wrote.
 func ReadOffer(reader *wire.Reader) Offer {
-	return Offer{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()}
+	return Offer{reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64(), time.Duration(reader.ReadUint64())}
 }

@@ -30,6 +30,8 @@ const (
 	// loadFactor is the ratio of a block's time from the proposer to here, to its time from here to its execution. Its
 	// proposer and each relay are about as busy as this node.
 	loadFactor = 4
+	// A block with minSteadyTransfers is likely to be followed by work within the block interval.
+	minSteadyTransfers = 4
 	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
 	maxOwnLossShare = 0.45
 	never           = time.Duration(math.MaxInt64)
@@ -56,6 +58,10 @@ type detector struct {
 	probedAt, backupsProbedAt time.Duration
 
 	lateness, updatedAt time.Duration
+	// ownLateness is that of the node's own blocks while it proposes.
+	ownLateness time.Duration
+	// replacedAt is when the proposer last changed within a term.
+	replacedAt time.Duration
 	// loadDelay is the largest recent delay by which load has slowed this node's blocks, as of updatedAt.
 	loadDelay time.Duration
 }
@@ -77,11 +83,15 @@ func (p *Proposer) updateDetector() {
 	elapsed := min(p.step.Now-d.updatedAt, timing.ProbeInterval/2)
 	p.updateLoadDelay()
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
-		d.incumbent, d.heldHeight, d.probes, d.lateness = incumbent, 0, nil, 0
+		d.incumbent, d.heldHeight, d.probes, d.lateness, d.ownLateness = incumbent, 0, nil, 0, 0
+		if (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 {
+			d.replacedAt = p.step.Now
+		}
 		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
 			p.blockedAt = p.step.Now // The new proposer gets its full time.
 		}
 	}
+	p.updateOwnLateness()
 	if d.updatedAt = p.step.Now; d.tip != tip.ID {
 		d.tip, d.lateness = tip.ID, min(d.lateness, p.getMaxLateness()) // The backups' turns begin again at each height.
 	}
@@ -92,12 +102,34 @@ func (p *Proposer) updateDetector() {
 	p.probeProposer()
 	p.probeBackups()
 	deadline := min(p.getProbeDeadline(), p.getBlockDeadline())
-	if !p.step.AwaitDeadline(deadline) {
-		d.lateness = max(d.lateness-time.Duration((latenessDecay+p.peers.GetLossShare())*float64(elapsed)), 0)
+	d.lateness = accumulateLateness(d.lateness, elapsed, p.step.Now-deadline, latenessDecay+p.peers.GetLossShare())
+	if p.step.AwaitDeadline(deadline) {
+		p.step.WakeAt(p.step.Now + timing.ProbeInterval/4)
+	}
+}
+
+// updateOwnLateness applies the deadline for the next block to a node that proposes it.
+func (p *Proposer) updateOwnLateness() {
+	d, tip := &p.detector, p.chain.GetTip()
+	if p.peers.GetRoles().Rank != 0 {
 		return
 	}
-	d.lateness += min(elapsed, p.step.Now-deadline)
-	p.step.WakeAt(p.step.Now + timing.ProbeInterval/4)
+	dueAt := p.getBlockDueTime()
+	// Transfers that have waited in the sockets of a stalled process look new. So under a steady load the node must
+	// at least run when its block is due.
+	if steadyAt := max(tip.ArrivedAt, p.blockedAt) + p.peers.GetBlockInterval(); tip.Block != nil && len(tip.Block.Transfers) >= minSteadyTransfers &&
+		d.updatedAt < steadyAt && p.step.AwaitDeadline(steadyAt) {
+		dueAt = min(dueAt, steadyAt)
+	}
+	d.ownLateness = accumulateLateness(d.ownLateness, p.step.Now-d.updatedAt, p.step.Now-dueAt-p.step.Timing.TimeoutMargin, latenessDecay)
+}
+
+// accumulateLateness returns lateness after elapsed more time, at whose end a deadline has passed by overdueTime.
+func accumulateLateness(lateness, elapsed, overdueTime time.Duration, decay float64) time.Duration {
+	if overdueTime >= 0 {
+		return lateness + min(elapsed, overdueTime)
+	}
+	return max(lateness-time.Duration(decay*float64(elapsed)), 0)
 }
 
 // updateLoadDelay measures what load adds to a block's way through this node, which a sick proposer cannot stretch.
@@ -214,7 +246,7 @@ func (p *Proposer) probeBackups() {
 
 func (p *Proposer) sendProbe(to chain.ValidatorID) probe {
 	sent := probe{to: to, stamp: p.step.NewStamp(), sentAt: p.step.Now}
-	p.step.SendPacket(to, message.KindOffer, message.Offer{Stamp: sent.stamp, Process: p.step.Process, TipHeight: p.chain.GetTip().Height}.AppendEncoded)
+	p.step.SendPacket(to, message.KindOffer, p.buildOffer(sent.stamp).AppendEncoded)
 	return sent
 }
 

@@ -1,15 +1,20 @@
 package propose
 
 import (
+	"cmp"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
+
+// A proposer chooses its successor alone, so the choice may rest on figures on which validators disagree.
+// journal/role-placement.md has the measurements.
 
 type offer struct {
 	from chain.ValidatorID
@@ -25,6 +30,10 @@ func (p *Proposer) ReceiveOffer(from chain.ValidatorID, received message.Offer) 
 	}
 }
 
+func (p *Proposer) buildOffer(stamp uint64) message.Offer {
+	return message.Offer{Stamp: stamp, Process: p.step.Process, TipHeight: p.chain.GetTip().Height, RoundTrip: p.peers.GetUsualRoundTrip()}
+}
+
 // countLifetimeBlocks returns how many blocks past the tip that it names an offer or a notice still counts.
 func (p *Proposer) countLifetimeBlocks() uint64 {
 	return max(3, uint64(p.step.Timing.OfferLifetime/p.peers.GetBlockInterval()))
@@ -34,28 +43,63 @@ func (p *Proposer) isCurrent(kept offer) bool {
 	return kept.TipHeight+p.countLifetimeBlocks() > p.chain.GetTip().Height
 }
 
-// findOffer returns the current offer of the first of candidates that has one and can propose at height.
-func (p *Proposer) findOffer(candidates []roster.Slot, height uint64) *offer {
-	for _, slot := range candidates {
+// candidate is a possible successor.
+type candidate struct {
+	offer
+	slot roster.Slot
+}
+
+// chooseSuccessor returns the best of the validators in roles that have a current offer and can propose at height,
+// or nil. The node itself counts only if mayStay.
+func (p *Proposer) chooseSuccessor(roles *proposer.Roles, height uint64, mayStay bool) (best *candidate) {
+	for _, slot := range slices.Concat(roles.Proposers, roles.Backups) {
 		member := p.peers.GetRoster().GetMember(slot)
-		index := slices.IndexFunc(p.offers, func(kept offer) bool { return kept.from == member.ID && p.isCurrent(kept) })
-		if _, isDemoted := p.peers.FindDemotion(member.ID); index >= 0 && !isDemoted && member.IsActive(height) {
-			return &p.offers[index]
+		next := &candidate{offer{member.ID, p.buildOffer(0)}, slot}
+		if index := slices.IndexFunc(p.offers, func(kept offer) bool { return kept.from == member.ID && p.isCurrent(kept) }); index >= 0 {
+			next.offer = p.offers[index]
+		} else if !mayStay || !p.peers.IsSelf(slot) {
+			continue
+		}
+		if _, isDemoted := p.peers.FindDemotion(member.ID); !isDemoted && member.IsActive(height) && (best == nil || p.outranks(next, best)) {
+			best = next
 		}
 	}
-	return nil
+	return best
+}
+
+// outranks reports whether later is a better successor than earlier, which precedes it in rank.
+func (p *Proposer) outranks(later, earlier *candidate) bool {
+	if isUnsuitable := p.peers.HasUnsuitableBuild(earlier.slot); isUnsuitable != p.peers.HasUnsuitableBuild(later.slot) {
+		return isUnsuitable
+	}
+	laterLoad, earlierLoad := p.peers.GetLoad(later.slot), p.peers.GetLoad(earlier.slot)
+	if laterLoad != earlierLoad && max(laterLoad, earlierLoad) >= liveness.HighLoad {
+		return laterLoad < earlierLoad
+	}
+	// A build keeps its turns wherever it runs, or a canary outside the central site would never propose.
+	return p.peers.GetProfile(later.slot).Build == p.peers.GetProfile(earlier.slot).Build &&
+		later.RoundTrip < earlier.RoundTrip-p.step.Timing.TimeoutMargin/4
 }
 
 // findResignation returns the backup to which the child of parent should hand over within the term, or nil.
-func (p *Proposer) findResignation(parent *consensus.Node) *offer {
+func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 	_, isDemoted := p.peers.FindDemotion(p.step.Self.ID)
-	mustResign := isDemoted && !p.step.Parameters.ShortTerms || p.peers.IsFenced(p.step.Self.ID)
-	if p.isRacing() || !mustResign && p.membership.GetMode() == membership.Running && p.peers.IsMember(parent.Height+2) {
+	mustResign := isDemoted && !p.step.Parameters.ShortTerms || p.peers.IsFenced(p.step.Self.ID) ||
+		p.membership.GetMode() != membership.Running || !p.peers.IsMember(parent.Height+2)
+	if p.isRacing() || !mustResign && !p.isBehind() {
 		return nil
 	}
 	// A node that has found its own earlier block invalid takes its first backup for the proposer.
-	roles := p.peers.GetRoles()
-	return p.findOffer(slices.Concat(roles.Proposers, roles.Backups), parent.Height+2)
+	successor := p.chooseSuccessor(p.peers.GetRoles(), parent.Height+2, false)
+	if !mustResign && successor != nil && (p.peers.GetLoad(successor.slot) == liveness.FullLoad || p.peers.HasUnsuitableBuild(successor.slot)) {
+		return nil // It would fall behind too.
+	}
+	return successor
+}
+
+// isBehind reports whether the node proposes, and lacks the CPU for it. It then hands over before a backup demotes it.
+func (p *Proposer) isBehind() bool {
+	return p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.replacedAt+p.step.Timing.MinTenure
 }
 
 // setSuccession says in header whether the block is owned, and who may own its child.
@@ -65,10 +109,8 @@ func (p *Proposer) setSuccession(header *chain.Header, parent *consensus.Node) {
 	}
 	header.Successor, header.SuccessorProcess = p.step.Self.ID, p.step.Process
 	successor := p.findResignation(parent)
-	if next := p.peers.GetNextRoles(); next != nil && (parent.Height+2)%proposer.GetTermLength(p.step.Parameters) == 0 && (next.Rank != 0 || successor != nil) {
-		if candidate := p.findOffer(slices.Concat(next.Proposers, next.Backups), parent.Height+2); candidate != nil {
-			successor = candidate
-		}
+	if next := p.peers.GetNextRoles(); next != nil && (parent.Height+2)%proposer.GetTermLength(p.step.Parameters) == 0 {
+		successor = cmp.Or(p.chooseSuccessor(next, parent.Height+2, successor == nil), successor)
 	}
 	if successor != nil {
 		header.Successor, header.SuccessorProcess = successor.from, successor.Process

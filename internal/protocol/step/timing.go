@@ -29,6 +29,8 @@ type Timing struct {
 	ProbeInterval, OfferLifetime time.Duration
 	// MaxLateness is the accumulated time past its deadlines from which a proposer has failed.
 	MaxLateness time.Duration
+	// A proposer hands over once its own blocks have accumulated MaxOwnLateness, unless it took over within MinTenure.
+	MaxOwnLateness, MinTenure time.Duration
 	// The deadlines for blocks allow for the delay that load causes, up to MaxLoadDelay. It halves in LoadHalfLife.
 	MaxLoadDelay, LoadHalfLife time.Duration
 	// BackupStep is how much longer each backup waits than the one before. It exceeds the time for a block to reach
@@ -81,7 +83,8 @@ func DefaultTiming() Timing {
 		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
 
 		ProbeInterval: 100 * time.Millisecond, OfferLifetime: 300 * time.Millisecond,
-		MaxLateness:  200 * time.Millisecond,
+		MaxLateness:    200 * time.Millisecond,
+		MaxOwnLateness: 100 * time.Millisecond, MinTenure: 2 * time.Second,
 		MaxLoadDelay: time.Second, LoadHalfLife: 2 * time.Second,
 		BackupStep: 150 * time.Millisecond, UnfitDelay: time.Second,
 		DemotionTime: time.Minute, SilentDemotionTime: 10 * time.Second,

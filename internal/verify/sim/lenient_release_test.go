@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -56,7 +55,7 @@ func TestForgedTransferDemotesNoCorrectProposer(t *testing.T) {
 
 func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "lenient-validators-replace-proposer", findViolatingSeed(40, func(seed uint64) error {
+	require.NoError(t, findViolatingSeed(40, func(seed uint64) error {
 		c, err := newCluster(newReferenceConfig(seed, 15))
 		require.NoError(t, err)
 		c.startLoad(100, time.Second)

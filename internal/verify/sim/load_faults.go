@@ -47,7 +47,7 @@ var loadFaults = map[string]loadFault{
 		}
 		return c.endSicknesses
 	},
-	"steal": func(c *Cluster, _ *LoadOptions) func() { return c.stealCPU() },
+	"preemptions": func(c *Cluster, _ *LoadOptions) func() { return c.stallMachines() },
 	"sick-proposer": func(c *Cluster, _ *LoadOptions) func() {
 		c.findProposer().sickness.omittedPercent = 10
 		return c.endSicknesses
@@ -71,13 +71,12 @@ var loadFaults = map[string]loadFault{
 	},
 }
 
-// stealCPU is a hypervisor that takes 5% of the median machine and 25% of the one at the 95th percentile, in
-// slices of meanSlice on average.
-func (c *Cluster) stealCPU() (undo func()) {
-	const medianShare, maxShare, meanSlice = 0.05, 0.5, 30 * time.Millisecond
+// stallMachines takes the hypervisor's share once more from each machine, in slices that are long enough for timeouts.
+func (c *Cluster) stallMachines() (undo func()) {
+	const meanSlice = 30 * time.Millisecond
 	hasEnded := false
 	for _, m := range c.machines {
-		share := min(medianShare*math.Exp(c.random.NormFloat64()), maxShare)
+		share := min(medianStolenShare*math.Exp(stolenShareSigma*c.random.NormFloat64()), maxStolenShare)
 		var stealSlice func()
 		stealSlice = func() {
 			if slice := time.Duration(m.random.ExpFloat64() * float64(meanSlice)); !hasEnded {

@@ -54,6 +54,16 @@ func (c *Cluster) requireDemotion(target *node, timeout time.Duration) {
 	})
 }
 
+// requireReplacement fails the run unless most nodes follow another proposer than target within timeout.
+func (c *Cluster) requireReplacement(target *node, timeout time.Duration) {
+	c.runUntil(timeout, func() error {
+		if followers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.status.Proposer != target.name }); 2*len(followers) >= len(c.nodes) {
+			return fmt.Errorf("[%s] still follow %s", formatNodes(followers), target.name)
+		}
+		return nil
+	})
+}
+
 func TestSickProposerIsReplacedInTime(t *testing.T) {
 	for name, begin := range map[string]func(*node){
 		"slow-core":   func(n *node) { n.machine.slowdown = 35 },
@@ -65,7 +75,11 @@ func TestSickProposerIsReplacedInTime(t *testing.T) {
 		runOnReferenceMachines(t, name, 1, func(t *testing.T, c *Cluster) {
 			sick, since := c.findProposer(), c.now
 			begin(sick)
-			c.requireDemotion(sick, 1200*time.Millisecond)
+			if name == "slow-core" { // It may hand over first.
+				c.requireReplacement(sick, 1200*time.Millisecond)
+			} else {
+				c.requireDemotion(sick, 1200*time.Millisecond)
+			}
 			c.runFor(time.Second)
 			c.finishLoad(promisedLatency)
 			require.Less(t, summarizeRequests(c.clients.listRequests(since, c.now)).ConflictFreeMs.Max, 1500.0)
@@ -172,18 +186,12 @@ func TestSickEntryNodeSaysSoInItsHealth(t *testing.T) {
 
 func TestStallAndItsBacklogDemoteNobody(t *testing.T) {
 	runOnReferenceMachines(t, "three-way", 1, func(t *testing.T, c *Cluster) {
-		countDemotions := func() (count uint64) {
-			for _, n := range c.nodes {
-				count += n.status.Counters.Demotions
-			}
-			return count
-		}
 		c.setLoad(2000)
 		c.partitionSites()
 		c.runFor(4 * time.Second)
 		c.heal()
 		c.runUntilRecovered(10 * time.Second)
-		require.Zero(t, countDemotions())
+		require.Zero(t, c.countDemotions())
 	})
 }
 

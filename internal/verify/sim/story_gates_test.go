@@ -206,10 +206,15 @@ func TestCopyOfAWholeNetworkResumes(t *testing.T) {
 }
 
 // requireRefutedBlock requires the verdict behind chain_replaced from n0, as soon as its chain has reached height.
+// A fork that stalls below height must refute the earlier chain's block at its own head.
 func (c *Cluster) requireRefutedBlock(t *testing.T, height uint64, blockID chain.Hash) {
 	c.checker.continuesAfterViolation = true
 	for deadline := c.now + 30*time.Second; c.now < deadline && c.nodes[0].engine.GetState().Height < height; {
 		c.runFor(time.Millisecond)
+	}
+	if head := c.nodes[0].engine.GetState().Height; head < height {
+		require.NotZero(t, head, c.describeState())
+		height, blockID = head, c.checker.accepted[head-1].ID
 	}
 	require.Equal(t, ancestry.Fork, c.nodes[0].engine.GetState().Ancestry.CheckAncestry(height, blockID), c.describeState())
 }
