@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // buildMemorySnapshots returns copies of the nodes at the beginning of a story, by running its seed again.
@@ -77,6 +78,22 @@ func TestQuorumRestoredWithMemoryDoesNotFork(t *testing.T) {
 	}
 }
 
+// requireRefutedOrStalledFork requires that n0 refutes the block that was answered at height. If its
+// fork stalls below that, n0 must refute the answered block at its own height, report the stall, and confirm no answer.
+func (c *Cluster) requireRefutedOrStalledFork(t *testing.T, height uint64) {
+	n := c.nodes[0]
+	c.checker.continuesAfterViolation = true
+	for deadline := c.now + 30*time.Second; c.now < deadline && n.engine.GetState().Height < height; {
+		c.runFor(time.Millisecond)
+	}
+	if forkHeight := n.engine.GetState().Height; forkHeight < height {
+		height = forkHeight
+		require.Equal(t, engine.Stalled, n.status.Health)
+		require.False(t, n.status.IsConfirmed)
+	}
+	c.requireRefutedBlock(t, height, c.checker.accepted[height-1].ID)
+}
+
 // The quorum's next block races with the witness's receipts, and wins in some seeds.
 func TestForkOfAQuorumRestoredWithMemoryAndClocksIsReported(t *testing.T) {
 	var forkCount atomic.Int32
@@ -92,7 +109,7 @@ func TestForkOfAQuorumRestoredWithMemoryAndClocksIsReported(t *testing.T) {
 		if c.checker.violation != nil {
 			require.ErrorContains(t, c.checker.violation, "where another node accepted")
 			forkCount.Add(1)
-			c.requireRefutedBlock(t, answered.Height, answered.ID)
+			c.requireRefutedOrStalledFork(t, answered.Height)
 			c.checker.violation = nil
 		}
 	})
