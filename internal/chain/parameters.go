@@ -75,8 +75,13 @@ type Parameters struct {
 	SignatureBudget int `json:"signature_budget,omitempty"`
 	// Depth is D: the longest undecided chain, and the delay of a roster change and of a digest.
 	Depth uint64 `json:"depth"`
-	// SnapshotInterval is the number of blocks between snapshots.
+	// SnapshotInterval is the greatest number of blocks between snapshots: each of its multiples has one.
 	SnapshotInterval uint64 `json:"snapshot_interval"`
+	// A multiple of SnapshotStep, unless that is 0, also has one if the blocks since the last have SnapshotBytes.
+	SnapshotStep  uint64 `json:"snapshot_step,omitempty"`
+	SnapshotBytes uint64 `json:"snapshot_bytes,omitempty"`
+	// ExtraSnapshotDelay gives validators more blocks in which to hash a large state.
+	ExtraSnapshotDelay uint64 `json:"extra_snapshot_delay,omitempty"`
 	// EvictionTimeoutMs is how long a validator may be silent before a proposer evicts it.
 	EvictionTimeoutMs int `json:"eviction_timeout_ms"`
 }
@@ -109,21 +114,6 @@ func (p Parameters) EvictionTimeout() time.Duration {
 	return time.Duration(p.EvictionTimeoutMs) * time.Millisecond
 }
 
-// IsSnapshotHeight reports whether validators take a snapshot after executing this height.
-func (p Parameters) IsSnapshotHeight(height uint64) bool {
-	return height > 0 && height%p.SnapshotInterval == 0
-}
-
-// SnapshotDelay is the number of blocks between a snapshot and the block that carries its hash.
-func (p Parameters) SnapshotDelay() uint64 { return 2 * p.Depth }
-
-// GetCommittedSnapshot returns the height of the snapshot whose hash the block at blockHeight
-// carries, and false if that block carries none.
-func (p Parameters) GetCommittedSnapshot(blockHeight uint64) (snapshotHeight uint64, ok bool) {
-	snapshotHeight = blockHeight - min(blockHeight, p.SnapshotDelay())
-	return snapshotHeight, p.IsSnapshotHeight(snapshotHeight)
-}
-
 // Validate returns an error that names every violated inequality.
 func (p Parameters) Validate() error {
 	var violations []error
@@ -147,7 +137,11 @@ func (p Parameters) Validate() error {
 	require(p.Verify == VerifyBudgeted || p.Verify == VerifyAll, "verify %q must be %q or %q", p.Verify, VerifyBudgeted, VerifyAll)
 	require(p.SignatureBudget >= 1, "signature budget %d must be at least 1 a second", p.SignatureBudget)
 	require(p.Depth >= 4 && p.Depth <= 64, "depth %d must satisfy 4 <= depth <= 64", p.Depth)
-	require(p.SnapshotInterval > p.SnapshotDelay(), "snapshot interval %d must exceed 2*depth = %d", p.SnapshotInterval, p.SnapshotDelay())
+	require(p.SnapshotInterval > 2*p.Depth, "snapshot interval %d must exceed 2*depth = %d", p.SnapshotInterval, 2*p.Depth)
+	if step := p.GetSnapshotStep(); p.SnapshotStep != 0 || p.ExtraSnapshotDelay != 0 {
+		require(step > max(p.SnapshotDelay(), p.ExtraSnapshotDelay) && p.SnapshotInterval%step == 0,
+			"snapshot step %d must exceed the snapshot delay %d, and divide the snapshot interval %d", step, p.SnapshotDelay(), p.SnapshotInterval)
+	}
 	require(p.EvictionTimeoutMs >= 3000, "eviction timeout %d ms must be at least 3000 ms", p.EvictionTimeoutMs)
 	return errors.Join(violations...)
 }

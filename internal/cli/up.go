@@ -70,7 +70,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describeFlag("queries a second for each validator", defaults.QueryRate))
 	flags.IntVar(&parameters.BlockTransfers, "max-block-transfers", 0, describeFlag("most transfers in one block", defaults.BlockTransfers))
 	flags.Uint64Var(&parameters.Depth, "depth", 0, describeFlag("longest undecided chain, and delay of a roster change", defaults.Depth))
-	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, describeFlag("blocks between snapshots", defaults.SnapshotInterval))
+	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, "exact number of blocks between snapshots (default: by the blocks' bytes and the number of accounts)")
 	evictionTimeout := flags.Duration("eviction-timeout", 0, describeFlag("silence after which a validator is evicted", defaults.EvictionTimeout()))
 
 	return func() (cluster.UpOptions, error) {

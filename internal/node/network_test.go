@@ -79,7 +79,7 @@ func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterv
 	return createTestNetwork(t, validatorCount, snapshotInterval)
 }
 
-func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64) *testNetwork {
+func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64, changes ...func(*chain.Parameters)) *testNetwork {
 	network := &testNetwork{t: t, directory: t.TempDir()}
 	credential := p2p.NewCredential()
 	require.NoError(t, credential.Write(filepath.Join(network.directory, "credential.pem")))
@@ -92,6 +92,9 @@ func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64
 	}
 	parameters := chain.DefaultParameters()
 	parameters.Depth, parameters.SnapshotInterval = 4, snapshotInterval
+	for _, change := range changes {
+		change(&parameters)
+	}
 	var err error
 	network.genesis, err = chain.NewGenesis(parameters, accounts, validators)
 	require.NoError(t, err)

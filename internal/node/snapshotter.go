@@ -73,7 +73,8 @@ func (s *snapshotter) hashLedger(ctx context.Context, state *execution.State) er
 func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 	var checkpointHeight uint64
 	for s.timer.Sleep(ctx, checkpointInterval) {
-		if !s.storage.Log.NeedsCheckpoint() {
+		// The scheduled snapshots bound a log of accepted blocks by themselves, if they are spaced by bytes.
+		if !s.storage.Log.NeedsCheckpoint(2 * int64(s.parameters.SnapshotBytes)) {
 			continue
 		}
 		var state *execution.State
@@ -96,7 +97,7 @@ func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 // allowsCheckpoint excludes the heights from a scheduled snapshot to the block that carries its hash.
 // A node that restarted from one of them could not compute that hash.
 func allowsCheckpoint(parameters chain.Parameters, height uint64) bool {
-	return height%parameters.SnapshotInterval > parameters.SnapshotDelay()
+	return height%parameters.GetSnapshotStep() > parameters.SnapshotDelay()
 }
 
 // snapshotHash is the hash that a block carries for the scheduled snapshot at height.
@@ -126,7 +127,7 @@ func (s *snapshotter) saveSnapshot(ctx context.Context, state *execution.State) 
 	}
 
 	startedAt := time.Now()
-	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer) io.Writer { return s.newPacedWriter(ctx, output, state.Height) })
+	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer) io.Writer { return s.newPacedWriter(ctx, output) })
 	switch {
 	case storage.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
@@ -147,12 +148,12 @@ type pacedWriter func(data []byte) (int, error)
 
 func (w pacedWriter) Write(data []byte) (int, error) { return w(data) }
 
-// newPacedWriter limits the snapshot at height to snapshotBytesPerSecond, until the next scheduled one may wait behind it.
-func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer, height uint64) pacedWriter {
+// newPacedWriter limits a snapshot to snapshotBytesPerSecond, until the next scheduled one waits behind it.
+func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer) pacedWriter {
 	limiter := rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)
 	return func(data []byte) (int, error) {
 		for part := range slices.Chunk(data, snapshotBurstBytes) {
-			if s.published.getHead().Height/s.parameters.SnapshotInterval > height/s.parameters.SnapshotInterval {
+			if !s.queue.isEmpty() {
 				break
 			} else if err := limiter.WaitN(ctx, len(part)); err != nil {
 				return 0, err

@@ -22,7 +22,7 @@ func TestLongLogIsPrunedAtACheckpointThatSurvivesARestart(t *testing.T) {
 	for _, node := range network.nodes {
 		status := node.waitForStatus("a checkpoint has pruned the log", func(client.Status) bool {
 			manifests := node.node.storage.Snapshots.List()
-			return len(manifests) > 0 && manifests[0].Height > accepted.Height && !node.node.storage.Log.NeedsCheckpoint()
+			return len(manifests) > 0 && manifests[0].Height > accepted.Height && !node.node.storage.Log.NeedsCheckpoint(0)
 		})
 		require.Zero(t, status.SnapshotHeight, "the status names only scheduled snapshots")
 	}
@@ -42,4 +42,48 @@ func TestNoCheckpointPrecedesTheCommitmentToASnapshot(t *testing.T) {
 	for height, expected := range map[uint64]bool{1023: true, 1024: false, 1025: false, 1088: false, 1089: true} {
 		require.Equal(t, expected, allowsCheckpoint(parameters, height), "height %d", height)
 	}
+}
+
+func TestSnapshotsAreSpacedByTheBytesOfBlocksAcrossRestartsAndJoins(t *testing.T) {
+	const step = 12
+	t.Parallel()
+	network := createTestNetwork(t, 3, step<<10, func(parameters *chain.Parameters) {
+		parameters.SnapshotStep, parameters.SnapshotBytes, parameters.ExtraSnapshotDelay = step, 10_000, 2
+	})
+	network.startNodes(network.nodes...)
+	first, parameters := network.nodes[0], network.genesis.Parameters
+	stopLoad := first.startLoad()
+	waitForNextSnapshot := func() {
+		previous := first.node.GetStatus().SnapshotHeight
+		first.waitForStatus("the chain has committed to another snapshot", func(status client.Status) bool {
+			return first.node.storage.Snapshots.FindCommittedHeight(status.AcceptedHeight) > previous
+		})
+	}
+	waitForNextSnapshot()
+	network.stopNodes(network.nodes[1])
+	waitForNextSnapshot()
+	added := network.createNode()
+	network.startNodes(network.nodes[1], added)
+	waitForNextSnapshot()
+	stopLoad()
+	added.expectSameChain(first)
+	network.nodes[1].expectSameChain(first)
+
+	var blockBytes uint64
+	counts := map[bool]int{}
+	for height := uint64(1); height+parameters.SnapshotDelay() <= first.node.storage.History.GetStoredHeight(); height++ {
+		block, err := first.node.storage.History.ReadBlock(height)
+		require.NoError(t, err)
+		if blockBytes += uint64(len(block.Bytes())); height%step != 0 {
+			continue
+		}
+		carrier, _, err := first.node.storage.History.ReadHeader(height + parameters.SnapshotDelay())
+		require.NoError(t, err)
+		isDue := blockBytes >= parameters.SnapshotBytes
+		require.Equal(t, isDue, !carrier.SnapshotHash.IsZero(), "height %d", height)
+		if counts[isDue]++; isDue {
+			blockBytes = 0
+		}
+	}
+	require.Len(t, counts, 2, "some steps must have a snapshot, and some none")
 }

@@ -207,7 +207,7 @@ func (s *Syncer) checkSource(manifest snapshot.Manifest, source snapshot.Source,
 // its hash. Only ErrSnapshotMismatch, ErrSnapshotPruned and ErrSnapshotAhead are final errors.
 func (s *Syncer) StoreLocalSnapshot(ctx context.Context, manifest snapshot.Manifest, source snapshot.Source) error {
 	if !s.parameters.IsSnapshotHeight(manifest.Height) {
-		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.SnapshotInterval)
+		return fmt.Errorf("%w: its height %d is not a positive multiple of %d", ErrSnapshotMismatch, manifest.Height, s.parameters.GetSnapshotStep())
 	}
 	peers, err := s.client.surveyAnyChain(ctx, s.client.drawSample(sampledArchives), Head{}, waitForAll)
 	if err != nil {

@@ -16,6 +16,9 @@ import (
 // probeSize is the number of peers that ProbePeers asks.
 const probeSize = 2
 
+// minSkippedSteps is the number of snapshot steps from which a node with a chain prefers a snapshot to blocks.
+const minSkippedSteps = 4
+
 // ErrForked means that the peers' chain does not extend the local one, so nothing can be imported.
 var ErrForked = errors.New("the network's chain does not extend this node's chain")
 
@@ -111,9 +114,9 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	}
 	target := peers.chooseTarget(head.Height + 1)
 	// A snapshot leaves a gap for backfill, so a node that has history takes one only to skip many blocks.
-	minSnapshotHeight := head.Height + 1
+	minSnapshotHeight, minSkippedBlocks := head.Height+1, min(s.parameters.SnapshotInterval, minSkippedSteps*s.parameters.GetSnapshotStep())
 	if head.Height > 0 && target > 0 {
-		minSnapshotHeight += s.parameters.SnapshotInterval
+		minSnapshotHeight += minSkippedBlocks
 	}
 	if heights := peers.listCommittedSnapshots(s.parameters, minSnapshotHeight); len(heights) > 0 {
 		if target == 0 && !s.hasFailed && !peers.hasVerdict(ancestry.Ancestor) && !peers.hasVerdict(ancestry.Fork) {
@@ -126,7 +129,7 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 			return NoStep, err
 		}
 		s.logger.Warn("snapshot download failed, importing blocks until the next attempt", "error", err)
-		target = min(target, head.Height+s.parameters.SnapshotInterval)
+		target = min(target, head.Height+minSkippedBlocks)
 	}
 	if target == 0 {
 		return NoStep, fmt.Errorf("none of %d sampled peers holds block %d or a usable later snapshot", len(peers.summaries), head.Height+1)

@@ -167,6 +167,7 @@ func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 		Theta: cmp.Or(given.Theta, base.Theta), Epsilon: cmp.Or(given.Epsilon, base.Epsilon),
 		QueryRate: cmp.Or(given.QueryRate, base.QueryRate), Proposers: cmp.Or(given.Proposers, base.Proposers),
 		Depth: cmp.Or(given.Depth, base.Depth), SnapshotInterval: cmp.Or(given.SnapshotInterval, base.SnapshotInterval),
+		SnapshotStep: base.SnapshotStep, SnapshotBytes: base.SnapshotBytes, ExtraSnapshotDelay: base.ExtraSnapshotDelay,
 		Verify: cmp.Or(given.Verify, base.Verify), SignatureBudget: cmp.Or(given.SignatureBudget, base.SignatureBudget),
 		EvictionTimeoutMs: cmp.Or(given.EvictionTimeoutMs, base.EvictionTimeoutMs), BlockTransfers: cmp.Or(given.BlockTransfers, base.BlockTransfers),
 	}
@@ -177,7 +178,7 @@ func (o UpOptions) chooseGenesisParameters() chain.Parameters {
 	if o.Origin != nil {
 		return o.Origin.Genesis.Parameters
 	}
-	return o.mergeParameters(chain.DefaultParameters()).Upgrade()
+	return o.mergeParameters(chain.DefaultParameters()).Upgrade().ScheduleSnapshots(o.GetAccountCount(), o.Parameters.SnapshotInterval != 0)
 }
 
 // mayBeRemote reports whether hostAddress is anything but a loopback ip:port.

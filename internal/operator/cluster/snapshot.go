@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -31,8 +32,8 @@ type snapshotRequest struct {
 	// AcceptedHeight is 0 for a node that does not report it. It is then read from the disk.
 	AcceptedHeight uint64 `json:"accepted_height"`
 	SnapshotDelay  uint64 `json:"snapshot_delay"`
-	// SnapshotInterval tells scheduled snapshots from checkpoints, whose hash no block carries.
-	SnapshotInterval uint64 `json:"snapshot_interval"`
+	// SnapshotStep tells scheduled snapshots from checkpoints, whose hash no block carries.
+	SnapshotStep uint64 `json:"snapshot_step"`
 }
 
 // snapshotResponse has no State if the node has no committed snapshot.
@@ -56,10 +57,11 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 	}
 	paths, err := snapshot.ListFiles(dataDirectory)
 	for _, path := range paths {
-		manifest, state, readErr := snapshot.ReadFile(path)
-		if readErr == nil && manifest.Height%max(request.SnapshotInterval, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
-			response.State = state
-			return response, nil
+		manifest, readErr := snapshot.ReadFileManifest(vfs.OS{}, path)
+		if readErr == nil && manifest.Height%max(request.SnapshotStep, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
+			if _, response.State, readErr = snapshot.ReadFile(path); readErr == nil {
+				return response, nil
+			}
 		}
 		err = errors.Join(err, readErr)
 	}
@@ -88,42 +90,49 @@ func (n *Network) FetchCommittedState(ctx context.Context) (string, *execution.S
 	if len(sources) == 0 {
 		return "", nil, errors.Join(errors.New("no node has a readable snapshot"), unread)
 	}
-	parameters, headHeight := genesis.Parameters, sources[0].AcceptedHeight
-	height := (headHeight - min(headHeight, parameters.SnapshotDelay())) / parameters.SnapshotInterval * parameters.SnapshotInterval
-	if unread != nil && height == 0 {
-		return "", nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
-	} else if unread != nil {
-		n.ReportProgress("nodes that cannot be read may have a newer snapshot: %v", unread)
-	}
-	if height == 0 {
-		accounts, err := n.GetAccounts()
-		if err != nil {
-			return "", nil, err
+	parameters, headHeight, step := genesis.Parameters, sources[0].AcceptedHeight, genesis.Parameters.GetSnapshotStep()
+	var failures []error
+	// A node skips a snapshot for which its disk has no space, and may still be writing the newest.
+	for height := (headHeight - min(headHeight, parameters.SnapshotDelay())) / step * step; height > 0 && len(failures) <= maxSkippedSnapshots; height -= step {
+		nodeName, state, err := n.fetchSnapshotAt(ctx, genesis, sources, height)
+		if errors.Is(err, errSnapshotNotDue) {
+			continue
+		} else if err != nil {
+			failures = append(failures, err)
+			continue
 		}
-		return sources[0].Name, execution.NewState(genesis, accounts), nil
-	}
-	nodeName, state, newestErr := n.fetchSnapshotAt(ctx, genesis, sources, height)
-	if newestErr == nil {
+		if unread != nil {
+			n.ReportProgress("nodes that cannot be read may have a newer snapshot: %v", unread)
+		}
+		if len(failures) > 0 {
+			n.ReportProgress("saving an earlier snapshot: %v", failures[0])
+		}
 		return nodeName, state, nil
 	}
-	// A node skips a snapshot for which its disk has no space.
-	for count := uint64(1); count <= maxSkippedSnapshots && count*parameters.SnapshotInterval < height; count++ {
-		if nodeName, state, err := n.fetchSnapshotAt(ctx, genesis, sources, height-count*parameters.SnapshotInterval); err == nil {
-			n.ReportProgress("saving an earlier snapshot: %v", newestErr)
-			return nodeName, state, nil
-		}
+	if len(failures) > 0 {
+		return "", nil, errors.Join(failures[0], unread)
+	} else if unread != nil {
+		return "", nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
 	}
-	return "", nil, newestErr
+	accounts, err := n.GetAccounts()
+	if err != nil {
+		return "", nil, err
+	}
+	return sources[0].Name, execution.NewState(genesis, accounts), nil
 }
 
 // maxSkippedSnapshots bounds the earlier snapshots that SaveSnapshot tries.
 const maxSkippedSnapshots = 3
+
+var errSnapshotNotDue = errors.New("the chain has no snapshot at that height")
 
 // fetchSnapshotAt returns the snapshot at height from the first of sources whose state the chain carries.
 func (n *Network) fetchSnapshotAt(ctx context.Context, genesis *chain.Genesis, sources []NodeStatus, height uint64) (string, *execution.State, error) {
 	carrier, err := n.findHeader(ctx, sources, height+genesis.Parameters.SnapshotDelay())
 	if err != nil {
 		return "", nil, fmt.Errorf("read the block that carries the hash of snapshot %d: %w", height, err)
+	} else if carrier.SnapshotHash.IsZero() {
+		return "", nil, errSnapshotNotDue
 	}
 	failures := map[string]error{}
 	for _, source := range sources {
@@ -168,7 +177,7 @@ func (n *Network) fetchSnapshot(ctx context.Context, genesis *chain.Genesis, sou
 		return nil, err
 	}
 	parameters := genesis.Parameters
-	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, carrier.Height, parameters.SnapshotDelay(), parameters.SnapshotInterval})
+	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, carrier.Height, parameters.SnapshotDelay(), parameters.GetSnapshotStep()})
 	if err != nil || response.State == nil {
 		return nil, cmp.Or(err, errors.New("it stores no committed snapshot"))
 	}

@@ -29,7 +29,7 @@ func (b *Builder) GetState() *execution.State { return b.state }
 
 func (b *Builder) recordCommitments() {
 	if b.genesis.Parameters.IsSnapshotHeight(b.state.Height) {
-		b.commitments = b.state.ComputeCommitments()
+		b.commitments = b.state.ComputeDueCommitments()
 	}
 }
 
@@ -75,7 +75,7 @@ func (b *Builder) BuildBlock(header chain.Header, changes []chain.RosterChange, 
 // blocks, so that new nodes can sync at once. It returns that snapshot and the blocks after it.
 func (b *Builder) FinishChain(storeBlock func(chain.ExecutedBlock) error) (encodedState []byte, tail []*chain.Block, err error) {
 	for uint64(len(tail)) < b.genesis.Parameters.SnapshotDelay() {
-		if encodedState == nil && b.genesis.Parameters.IsSnapshotHeight(b.state.Height) {
+		if encodedState == nil && b.state.IsSnapshotDue() {
 			encodedState = b.state.Encode()
 		}
 		block, err := b.BuildBlock(chain.Header{}, nil, nil)

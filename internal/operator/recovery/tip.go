@@ -128,7 +128,7 @@ func (d *Disk) loadBase(accounts chain.Accounts) (_ *execution.State, isChecked 
 
 func (b *tipBuilder) noteSnapshot() {
 	if b.disk.genesis.Parameters.IsSnapshotHeight(b.state.Height) {
-		b.commitments[b.state.Height] = b.state.ComputeCommitments()
+		b.commitments[b.state.Height] = b.state.ComputeDueCommitments()
 	}
 }
 

@@ -50,9 +50,9 @@ func (s *State) Encode() []byte {
 // NewEncoder returns the size of a snapshot's contents, and a function that writes them. s must not change in between.
 //
 //	encoding(1) length(4) rules(1) fields pages   from chain.Format1 on; length covers the rules and the fields
-//	encoding(1) rules(1) fields ledger            under chain.Format0, without the archives and the ancestry
+//	encoding(1) rules(1) fields ledger            under chain.Format0, whose fields end with the schedule
 //	encoding(1) fields ledger                     under chain.Rules1, also without the schedule
-//	fields: genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry
+//	fields: genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry blockBytes(8)
 func (s *State) NewEncoder() (size int64, write func(io.Writer) error) {
 	if !s.hasPages() {
 		prefix := []byte{format0Encoding, byte(s.Rules)}
@@ -79,7 +79,7 @@ func (s *State) NewEncoder() (size int64, write func(io.Writer) error) {
 	}
 }
 
-// appendChainFields appends the fields from genesisHash to ancestry. Commitments depend on these
+// appendChainFields appends the fields from genesisHash on. Commitments depend on these
 // bytes, so a new file format needs a function of its own.
 func (s *State) appendChainFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, s.genesis.Hash[:]...), s.Height)
@@ -93,7 +93,7 @@ func (s *State) appendChainFields(buffer []byte) []byte {
 	if buffer = s.Schedule.AppendEncoded(buffer); s.Format == chain.Format0 {
 		return buffer
 	}
-	return s.Ancestry.AppendEncoded(s.Archives.AppendEncoded(buffer))
+	return binary.BigEndian.AppendUint64(s.Ancestry.AppendEncoded(s.Archives.AppendEncoded(buffer)), s.blockBytes)
 }
 
 // ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.
@@ -125,6 +125,14 @@ func (s *State) ComputeCommitments() Commitments {
 		commitments.rules1 = s.ComputeCommitment(chain.Rules1)
 	}
 	return commitments
+}
+
+// ComputeDueCommitments is ComputeCommitments if a snapshot is due, and otherwise returns the zero hashes that the chain then carries.
+func (s *State) ComputeDueCommitments() Commitments {
+	if !s.IsSnapshotDue() {
+		return Commitments{}
+	}
+	return s.ComputeCommitments()
 }
 
 // Get returns the SnapshotHash that a block of version carrier must have.

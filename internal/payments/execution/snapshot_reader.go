@@ -132,7 +132,7 @@ func decodeFields(genesis *chain.Genesis, encoding byte, data []byte) (*State, e
 		state.Schedule = activation.Read(&reader)
 	}
 	if encoding == format1Encoding {
-		state.Format, state.Archives, state.Ancestry = chain.Format1, archiveset.Read(&reader), ancestry.Read(&reader)
+		state.Format, state.Archives, state.Ancestry, state.blockBytes = chain.Format1, archiveset.Read(&reader), ancestry.Read(&reader), reader.ReadUint64()
 	} else {
 		state.Ledger, state.Ancestry = ledger.Read(&reader, genesis.AccountCount), state.newAccumulator(state.Height, state.BlockID, state.Epoch)
 	}

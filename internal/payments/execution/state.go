@@ -44,6 +44,8 @@ type State struct {
 	buildFormat chain.FormatVersion
 	// digests holds the digests of the last Depth heights, indexed by height modulo Depth.
 	digests []chain.Hash
+	// blockBytes is the size of the blocks above the last snapshot below Height. It is 0 under chain.Format0.
+	blockBytes uint64
 }
 
 // NewState returns the state at height 0.
@@ -108,10 +110,21 @@ func (s *State) Commit(result *Result) {
 		panic(fmt.Sprintf("execution: block %d is committed already, or does not extend block %d (%s)", result.Height, s.Height, s.BlockID))
 	}
 	s.Ledger.Commit(result.overlay)
+	if s.IsSnapshotDue() {
+		s.blockBytes = 0
+	}
+	if result.Format >= chain.Format1 {
+		s.blockBytes += uint64(len(result.Bytes()))
+	}
 	s.Height, s.BlockID, s.Epoch, s.Format, s.Rules = result.Height, result.ID, result.Epoch, result.Format, result.Rules
 	s.Roster, s.Schedule, s.Archives, s.Ancestry = result.Roster, result.Schedule, result.Archives, result.Ancestry
 	s.digests[s.Height%uint64(len(s.digests))] = result.Digest
 	result.overlay, result.link.parent = nil, nil
+}
+
+// IsSnapshotDue reports whether validators take a snapshot of s.
+func (s *State) IsSnapshotDue() bool {
+	return s.genesis.Parameters.IsSnapshotDue(s.Height, s.blockBytes)
 }
 
 // Clone returns a copy that shares nothing mutable with s, and is not frozen. It copies every account.

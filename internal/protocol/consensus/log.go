@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
@@ -169,8 +170,10 @@ func (c *Chain) commitBlocks(durableHeight uint64) {
 		c.state.Commit(node.Result)
 		c.step.Epoch, c.isDirty = c.state.Epoch, true // The horizon has moved.
 		c.step.Output.Executed = append(c.step.Output.Executed, node.Result.ExecutedBlock)
-		if c.step.Parameters.IsSnapshotHeight(node.Height) {
+		if c.state.IsSnapshotDue() {
 			c.step.Output.Snapshots = append(c.step.Output.Snapshots, c.state.Freeze())
+		} else if c.step.Parameters.IsSnapshotHeight(node.Height) {
+			c.ConfirmSnapshot(node.Height, execution.Commitments{})
 		}
 		c.step.RecordStage(step.StageSync, node.decidedAt)
 		c.changes.Committed = append(c.changes.Committed, node)

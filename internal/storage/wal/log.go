@@ -280,12 +280,13 @@ func (l *Log) listSegments() []logSegment {
 
 // NeedsCheckpoint reports whether the log is so long that the node should store a snapshot, which
 // prunes it, before the next scheduled one.
-func (l *Log) NeedsCheckpoint() bool {
+// extraBytes raises that limit.
+func (l *Log) NeedsCheckpoint(extraBytes int64) bool {
 	var length int64
 	for _, segment := range l.listSegments() {
 		length += segment.length
 	}
-	return length > checkpointSegmentCount*l.segmentBytes
+	return length > checkpointSegmentCount*l.segmentBytes+extraBytes
 }
 
 // Replay calls visit for each stored record, oldest first, and stops at its first error. visit may

@@ -29,6 +29,7 @@ var families = map[string]family{
 	"sickness":    {configureHealthy, runSickness},
 	"overload":    {configureOverload, runOverload},
 	"verdicts":    {configureVerdicts, runVerdicts},
+	"snapshots":   {configureSnapshotSteps, runChaos},
 	"upgrade":     {configureChaos, runUpgrade},
 }
 

@@ -1,0 +1,58 @@
+package chain
+
+import (
+	"cmp"
+	"math/bits"
+)
+
+// The defaults of ScheduleSnapshots. See journal/paged-state.md.
+const (
+	// minSnapshotBytes bounds what a new or restarted node replays, and snapshotBytesPerAccount keeps the
+	// snapshots, at about 6 bytes an account, from writing much more than the blocks do.
+	minSnapshotBytes, snapshotBytesPerAccount = 64 << 20, 4
+	minSnapshotStep                           = 256
+	// accountsPerDelay is the number of accounts that are hashed within 2*Depth blocks.
+	accountsPerDelay = 1 << 24
+	// accountsPerIntervalBlock is the number of accounts for each block between the snapshots of an idle chain.
+	accountsPerIntervalBlock, maxDefaultSnapshotInterval = 2048, 16384
+)
+
+// ScheduleSnapshots returns p with the snapshot schedule of a new network of accountCount accounts.
+// If isIntervalFixed, snapshots are exactly SnapshotInterval blocks apart.
+func (p Parameters) ScheduleSnapshots(accountCount int, isIntervalFixed bool) Parameters {
+	accounts := uint64(accountCount)
+	delay := 2 * p.Depth * roundUpToPowerOfTwo((accounts+accountsPerDelay-1)/accountsPerDelay)
+	if isIntervalFixed {
+		delay = min(delay, p.SnapshotInterval/2)
+	} else {
+		p.SnapshotStep, p.SnapshotBytes = max(minSnapshotStep, roundUpToPowerOfTwo(2*delay)), max(minSnapshotBytes, snapshotBytesPerAccount*accounts)
+		p.SnapshotInterval = max(p.SnapshotInterval, p.SnapshotStep, min(roundUpToPowerOfTwo(accounts/accountsPerIntervalBlock), maxDefaultSnapshotInterval))
+	}
+	p.ExtraSnapshotDelay = delay - min(delay, 2*p.Depth)
+	return p
+}
+
+func roundUpToPowerOfTwo(value uint64) uint64 { return 1 << bits.Len64(max(value, 1)-1) }
+
+// GetSnapshotStep returns the least number of blocks between snapshots.
+func (p Parameters) GetSnapshotStep() uint64 { return cmp.Or(p.SnapshotStep, p.SnapshotInterval) }
+
+// IsSnapshotHeight reports whether a snapshot can be due after executing this height.
+func (p Parameters) IsSnapshotHeight(height uint64) bool {
+	return height > 0 && height%p.GetSnapshotStep() == 0
+}
+
+// IsSnapshotDue reports whether validators take a snapshot after executing height, if the blocks since the last one have blockBytes.
+func (p Parameters) IsSnapshotDue(height, blockBytes uint64) bool {
+	return p.IsSnapshotHeight(height) && (height%p.SnapshotInterval == 0 || blockBytes >= p.SnapshotBytes)
+}
+
+// SnapshotDelay is the number of blocks between a snapshot and the block that carries its hash.
+func (p Parameters) SnapshotDelay() uint64 { return 2*p.Depth + p.ExtraSnapshotDelay }
+
+// GetCommittedSnapshot returns the height of the snapshot whose hash the block at blockHeight carries,
+// and false if no block at that height carries one. The hash is zero if that snapshot was not due.
+func (p Parameters) GetCommittedSnapshot(blockHeight uint64) (snapshotHeight uint64, ok bool) {
+	snapshotHeight = blockHeight - min(blockHeight, p.SnapshotDelay())
+	return snapshotHeight, p.IsSnapshotHeight(snapshotHeight)
+}
