@@ -46,11 +46,11 @@ func TestNoRouteSkipsTheGateAfterAPause(t *testing.T) {
 	// These answer in every state, with this text.
 	ungatedRoutes := map[string]string{
 		"/healthz": `"health":"catching_up"`, "/v1/status": `"health":"catching_up"`, "/metrics": "snownet_ready 0", "/v1/drain": client.CodeForbidden,
-		"/v1/archives": client.CodeForbidden,
+		"/v1/archives": client.CodeForbidden, "/v1/traces": `"traces":[`,
 	}
 	bodies := map[string][]byte{"/v1/transfers": transfer, "/v1/drain": []byte(`{"token":"wrong"}`)}
 	bodies["/v1/archives"] = []byte(`{"kind":"disable_archives","epoch":0,"request_height":1,"token":"wrong"}`)
-	parameters := strings.NewReplacer("{id}", accepted.ID, "{index}", "1", "{height}", "1")
+	parameters := strings.NewReplacer("{id}", accepted.ID, "{index}", "1", "{height}", "1", "/traces", "/traces?from=1&to=1")
 
 	// While the engine's mutex is held, requests run and the supervisor does not, as just after SIGCONT.
 	node.node.currentDriver.Load().runner.inspect(func(*engine.Engine, time.Duration) {

@@ -126,13 +126,7 @@ func (t *Topology) PlanAssignment(route Route, assignment Assignment) (hops []Ho
 		}
 	}
 	if assignment.HasRange() {
-		machines, maxFanout := t.getSites()[0].listRange(assignment), route.getMaxFanout()
-		// Both roots must find the same parts, or their delegates would send everything twice.
-		if !assignment.CoversSite() || len(machines) <= maxFanout+1 {
-			machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.holdsSlot(t.Self) })
-		}
-		// Splitting live and suspected machines alike keeps the tree, and so its connections, stable.
-		for part := range slices.Chunk(machines, computePartSize(len(machines), maxFanout)) {
+		for _, part := range t.splitRange(route, assignment) {
 			hops = append(hops, t.planPart(route, part)...)
 		}
 	}
@@ -142,6 +136,18 @@ func (t *Topology) PlanAssignment(route Route, assignment Assignment) (hops []Ho
 		}
 	}
 	return hops
+}
+
+// splitRange splits live and suspected machines alike, which keeps the tree, and so its connections, stable.
+func (t *Topology) splitRange(route Route, assignment Assignment) [][]*machine {
+	machines, maxFanout := t.getSites()[0].listRange(assignment), route.getMaxFanout()
+	ownIndex := slices.IndexFunc(machines, func(m *machine) bool { return m.holdsSlot(t.Self) })
+	// Both roots must find the same parts, or their delegates would send everything twice.
+	if ownIndex < 0 || assignment.CoversSite() && len(machines) > maxFanout+1 {
+		return slices.Collect(slices.Chunk(machines, computePartSize(len(machines), maxFanout)))
+	}
+	size := computePartSize(len(machines)-1, maxFanout)
+	return slices.AppendSeq(slices.Collect(slices.Chunk(machines[:ownIndex], size)), slices.Chunk(machines[ownIndex+1:], size))
 }
 
 // planPart returns the hop to the delegate of part or, if it has none, one to each of its machines.
