@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -45,6 +46,12 @@ func New(genesisHash chain.Hash, nodeName string) Label {
 type labelFile struct {
 	Version int `json:"version"`
 	Label
+	// Checksum tells a damaged label from that of another node or network, whose directory an operator would move away.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (l Label) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %q %s %d %d", l.GenesisHash, l.NodeName, l.Instance, l.Owner.Inode, l.Owner.BirthUnixNano))
 }
 
 // Format durably creates dataDirectory and its subdirectories, and replaces their labels. It changes no
@@ -96,7 +103,7 @@ func SetOwner(files vfs.FileSystem, part Part, owner vfs.FileID) error {
 }
 
 func write(files vfs.FileSystem, directory string, label Label) error {
-	return writeJSON(files, filepath.Join(directory, storage.LabelFileName), labelFile{formatVersion, label})
+	return writeJSON(files, filepath.Join(directory, storage.LabelFileName), labelFile{formatVersion, label, label.computeChecksum()})
 }
 
 // Read returns the label of one directory. The error for a missing label matches fs.ErrNotExist.
@@ -108,8 +115,8 @@ func Read(files vfs.FileSystem, directory string) (Label, error) {
 		return Label{}, err
 	case stored.Version != formatVersion:
 		return Label{}, fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, formatVersion)
-	case stored.Instance.IsZero():
-		return Label{}, fmt.Errorf("%s has no instance ID", path)
+	case stored.Checksum != stored.computeChecksum():
+		return Label{}, fmt.Errorf("%s is damaged: its checksum does not match", path)
 	}
 	return stored.Label, nil
 }

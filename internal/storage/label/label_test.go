@@ -3,6 +3,7 @@ package label
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -120,5 +121,18 @@ func BenchmarkFormat(b *testing.B) {
 	directory := b.TempDir()
 	for b.Loop() {
 		require.NoError(b, Format(vfs.OS{}, directory, ownLabel))
+	}
+}
+
+func TestNoFlippedBitMakesALabelAnotherOne(t *testing.T) {
+	files, path := vfs.NewMemory(), filepath.Join(dataDirectory, storage.LabelFileName)
+	require.NoError(t, Format(files, dataDirectory, ownLabel))
+	contents, err := vfs.ReadFile(files, path)
+	require.NoError(t, err)
+	for bit := range 8 * len(contents) {
+		damaged := slices.Clone(contents)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, vfs.WriteAtomically(files, path, damaged))
+		require.Contains(t, []Reason{Available, Unreadable}, Classify(ownLabel, Observe(files, dataDirectory)).Reason, "%s", damaged)
 	}
 }
