@@ -136,7 +136,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 			// A node that moved during creation also has a copy that never ran, and a replaced one a superseded copy.
 			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.Reason == host.ReasonStoppedByOperator {
 				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name })
-				current.Nodes = append(current.Nodes, buildEntry(record.Address, report))
+				current.Nodes = append(current.Nodes, existing.buildAttachedEntry(record, report))
 				chosenReports[report.Name] = report
 			}
 		}
@@ -186,6 +186,18 @@ func (n *Network) chooseGenesis(ctx context.Context, group hostGroup, descriptio
 		}
 	}
 	return firstHash
+}
+
+// buildAttachedEntry is buildEntry. If the node's record is unavailable, report has only its name, so the rest is from s or the host.
+func (s *state) buildAttachedEntry(record inventory.HostRecord, report host.NodeStatus) nodeEntry {
+	entry := buildEntry(record.Address, report)
+	if report.Site != "" {
+		return entry
+	} else if known := s.findEntries([]string{report.Name}); len(known) > 0 && known[0].Host == record.Address {
+		return *known[0]
+	}
+	entry.Site = cmp.Or(record.Site, formatSiteName(0))
+	return entry
 }
 
 func buildEntry(address string, report host.NodeStatus) nodeEntry {

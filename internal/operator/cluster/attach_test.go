@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -86,4 +87,13 @@ func TestAttachingAgainKeepsTheAnnouncedEpoch(t *testing.T) {
 	current, err := network.readState()
 	require.NoError(t, err)
 	require.EqualValues(t, 3, current.Settings.Epoch)
+}
+
+func TestAttachKeepsWhatItKnowsOfANodeWhoseRecordIsUnavailable(t *testing.T) {
+	known := nodeEntry{Node: Node{Name: "n1", Site: "east", Host: "a:7400", Archive: true, State: inventory.Drained}}
+	existing, record := &state{Nodes: []nodeEntry{known}}, inventory.HostRecord{Address: "a:7400", Site: "west"}
+	var report host.NodeStatus
+	report.Name = "n1"
+	require.Equal(t, known, existing.buildAttachedEntry(record, report))
+	require.Equal(t, "west", new(state).buildAttachedEntry(record, report).Site)
 }

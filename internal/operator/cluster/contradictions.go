@@ -26,7 +26,7 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 		}
 	}
 	existing := current.Settings
-	activeCount := len(filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.State == inventory.Active }))
+	activeCount := len(filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.State == inventory.Active || entry.GenesisID != 0 }))
 	require(slices.Contains([]int{0, len(genesis.Validators), activeCount}, options.NodeCount), "nodes", options.NodeCount, activeCount)
 	require(options.AccountCount == 0 && len(options.Balances) <= genesis.AccountCount || options.GetAccountCount() == genesis.AccountCount,
 		"accounts", options.GetAccountCount(), genesis.AccountCount)
