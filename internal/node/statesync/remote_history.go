@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
@@ -41,9 +43,9 @@ var ErrGone = errors.New("no node holds it any more")
 // singleItemTimeout then bounds the download. It is safe for concurrent use.
 type RemoteHistory struct {
 	client *Client
-	// surveyMutex is held during a survey, so that concurrent reads share it.
-	surveyMutex sync.Mutex
-	lastSurvey  atomic.Pointer[sharedSurvey]
+	// surveySlot is held during a survey, so that concurrent reads share it.
+	surveySlot *semaphore.Weighted
+	lastSurvey atomic.Pointer[sharedSurvey]
 
 	blocks  batchCache[chain.ExecutedBlock]
 	bodies  batchCache[chain.ExecutedBlock]
@@ -53,9 +55,10 @@ type RemoteHistory struct {
 // NewRemoteHistory returns a RemoteHistory that asks peers through client.
 func NewRemoteHistory(client *Client) *RemoteHistory {
 	return &RemoteHistory{
-		client:  client,
-		blocks:  batchCache[chain.ExecutedBlock]{needsOutcomes: true, getID: func(block chain.ExecutedBlock) chain.Hash { return block.ID }},
-		headers: batchCache[linkedHeader]{getID: func(header linkedHeader) chain.Hash { return header.id }},
+		surveySlot: semaphore.NewWeighted(1),
+		client:     client,
+		blocks:     batchCache[chain.ExecutedBlock]{needsOutcomes: true, getID: func(block chain.ExecutedBlock) chain.Hash { return block.ID }},
+		headers:    batchCache[linkedHeader]{getID: func(header linkedHeader) chain.Hash { return header.id }},
 	}
 }
 
@@ -160,14 +163,16 @@ type sharedSurvey struct {
 // empty if no peer answered.
 func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
 	hasHolder := requireHolder(height)
-	if !h.surveyMutex.TryLock() {
+	if !h.surveySlot.TryAcquire(1) {
 		// The survey in progress may wait for a silent holder of another height.
 		if last := h.lastSurvey.Load(); last != nil && hasHolder(last.survey) && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout {
 			return last.survey
 		}
-		h.surveyMutex.Lock()
+		if h.surveySlot.Acquire(ctx, 1) != nil {
+			return survey{}
+		}
 	}
-	defer h.surveyMutex.Unlock()
+	defer h.surveySlot.Release(1)
 	if last := h.lastSurvey.Load(); last != nil && time.Since(last.takenAt) <= lookupSampleLifetime && (last.isExhaustive || hasHolder(last.survey)) {
 		return last.survey
 	}
