@@ -1,0 +1,99 @@
+package system
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 1, "the first seed to run")
+	seedCount    = flag.Uint64("seeds", 2, "the number of seeds to run")
+	episodeCount = flag.Int("episodes", 4, "the number of episodes of each seed")
+	onlyActions  = flag.String("actions", "", "draw only these comma-separated actions")
+	// The virtual clock stops while a goroutine runs, or waits for a mutex.
+	frozenClockTimeout = flag.Duration("frozen-clock-timeout", 2*time.Minute, "the real time after which a virtual clock that stands still ends the test")
+	keepsRecords       = flag.Bool("keep", false, "also keep the record of a run that passes")
+)
+
+func TestMain(m *testing.M) {
+	// A node would otherwise limit the memory of the whole process to its own target.
+	_ = os.Setenv("GOMEMLIMIT", "off")
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			found := runWorld(t, seed, func(w *world) {
+				for range *episodeCount {
+					w.runEpisode(w.drawActions())
+				}
+			})
+			if found != nil {
+				t.Errorf("seed %d: %s", seed, found)
+			}
+		})
+	}
+}
+
+// runWorld creates a network from seed, calls runEpisodes, deletes the network, and returns the first violation.
+func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) (found *violation) {
+	directory, err := os.MkdirTemp("", fmt.Sprintf("system-%d-", seed))
+	require.NoError(t, err)
+	var tickCount atomic.Uint64
+	defer watchVirtualClock(directory, &tickCount)()
+	var summary string
+	func() {
+		defer ignoreLeakedGoroutines()
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, directory, &tickCount)
+			w.run(runEpisodes)
+			found, summary = w.violation, w.summarize()
+		})
+	}()
+	t.Log(summary)
+	t.Cleanup(func() {
+		if t.Failed() || *keepsRecords {
+			t.Logf("the record and the disks are in %s", directory)
+		} else {
+			require.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	return found
+}
+
+// ignoreLeakedGoroutines must be deferred. A real process ends its goroutines by exiting, which a simulated one cannot.
+func ignoreLeakedGoroutines() {
+	if failure := recover(); failure != nil && !strings.Contains(fmt.Sprint(failure), "main bubble goroutine has exited") {
+		panic(failure)
+	}
+}
+
+// watchVirtualClock ends the test process if tickCount stands still for frozenClockTimeout.
+func watchVirtualClock(directory string, tickCount *atomic.Uint64) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for previous := uint64(0); ; previous = tickCount.Load() {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(*frozenClockTimeout):
+			}
+			if tickCount.Load() == previous {
+				_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 2)
+				panic("the virtual clock stands still; the record is in " + directory)
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}

@@ -1,0 +1,329 @@
+package system
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
+)
+
+const (
+	// resumeTimeout covers an agent's longest delay between two starts, an eviction and a join.
+	resumeTimeout = 2 * time.Minute
+	// settleTimeout is how long the nodes get after a remedy.
+	settleTimeout   = 20 * time.Second
+	maxRemedyRounds = 8
+)
+
+// networkStatus is the part of 'snownet status --json' that decides the remedies.
+type networkStatus struct {
+	MissingHeights heights `json:"missing_heights"`
+	Nodes          []nodeStatus
+}
+
+type nodeStatus struct {
+	Name, Host, State, Health, Reason, Release string
+	PID                                        int
+	Archive                                    bool
+	HostUnreachable                            bool     `json:"host_unreachable"`
+	ReplacedInstances                          []string `json:"replaced_instances"`
+	DataDirectory                              string   `json:"data_directory"`
+	Cuts                                       []uint64
+	LinkFaults                                 []string `json:"link_faults"`
+	Disk                                       struct{ Reason string }
+	Detail                                     *client.Status
+}
+
+func (s networkStatus) listNames(isMatch func(nodeStatus) bool) (names []string) {
+	for _, listed := range s.Nodes {
+		if (listed.State == "active" || listed.State == "draining") && isMatch(listed) {
+			names = append(names, listed.Name)
+		}
+	}
+	return names
+}
+
+func (w *world) readStatus() (status networkStatus) {
+	if finished := w.requireCommand(w.operators[0], "status"); w.ctx.Err() == nil {
+		w.requireSuccess(json.Unmarshal([]byte(finished.stdout.String()), &status))
+	}
+	return status
+}
+
+// findHealthProblem returns nil if each node that has not drained votes on a correct release, an archive node has every
+// block that is not lost, and each transfer has an answer.
+func (w *world) findHealthProblem() error {
+	running, directories := w.listRunningNodes(), w.listNodeDirectories()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, directory := range directories {
+		if !slices.ContainsFunc(running, func(other *nodeProcess) bool { return other.config.Name == directory.name }) {
+			return fmt.Errorf("%s does not run", directory.name)
+		}
+	}
+	hasArchive := w.archiveCount == 0
+	for _, candidate := range running {
+		status := candidate.status
+		position, _ := getHeadPosition(status)
+		if status.Health != client.HealthServing || !status.Voting || isFaulty(candidate.release) || position.Epoch != w.chain.getEpoch() {
+			return fmt.Errorf("%s is %q on release %s in epoch %d, voting: %t: %s", candidate.config.Name, status.Health, candidate.release, position.Epoch, status.Voting, status.Reason)
+		} else if status.RosterSize != len(running) {
+			return fmt.Errorf("%d nodes run, but the roster of %s has %d", len(running), status.Name, status.RosterSize)
+		} else if position.Height > w.chain.getHeight()+w.depth && !w.blocks.lost.Contains(w.chain.getHeight()+1) {
+			return fmt.Errorf("no node serves block %d", w.chain.getHeight()+1)
+		}
+		missing := newHeights(1, status.AcceptedHeight-min(status.AcceptedHeight, w.depth)).Subtract(status.HistoryRanges).Subtract(w.blocks.lost)
+		if hasArchive = hasArchive || status.Archive; status.Archive && len(missing) > 0 {
+			return fmt.Errorf("the archive node %s lacks heights %s", status.Name, missing)
+		}
+	}
+	if len(running) == 0 || !hasArchive {
+		return errors.New("no node or no archive node runs")
+	}
+	for _, sent := range w.clients.outstanding {
+		if time.Since(sent.submittedAt) > maxLatency {
+			return fmt.Errorf("%+v has no answer", sent.Payment)
+		}
+	}
+	return nil
+}
+
+func (w *world) waitUntilHealthy(timeout time.Duration) (problem error) {
+	w.waitUntil(timeout, func() bool {
+		// The statuses must be newer than the last fault.
+		problem = w.findHealthProblem()
+		return problem == nil && w.sleep(2*monitorInterval) && w.findHealthProblem() == nil
+	})
+	return problem
+}
+
+// restoreHealth applies remedies until the network is healthy.
+func (w *world) restoreHealth() {
+	defer w.faultyRolloutCount.Store(0)
+	w.changeEpisode(func(e *episodeState) { e.actionCount = max(2, e.actionCount) }) // A remedy is never the only action.
+	if !w.getEpisode().needsOperator {
+		if problem := w.waitUntilHealthy(resumeTimeout); problem != nil {
+			w.fail("resume", "%s after the last fault, %v", resumeTimeout, problem)
+		}
+		return
+	}
+	w.waitUntil(resumeTimeout, func() bool {
+		return !slices.ContainsFunc(w.listHosts(false), func(host *computer) bool { return findAgent(host) == nil })
+	})
+	problem := errors.New("no remedy has run")
+	for round := 0; round < maxRemedyRounds && problem != nil && w.ctx.Err() == nil; round++ {
+		w.writeLine("test", "REMEDY round %d, because %v", round, problem)
+		isComplete := w.applyRemedies(round)
+		if problem = w.waitUntilHealthy(settleTimeout); problem == nil && !isComplete {
+			problem = errors.New("a remedy is incomplete")
+		}
+	}
+	if problem != nil {
+		w.fail("resume", "after %d rounds of remedies, %v", maxRemedyRounds, problem)
+	} else if w.hasOutdatedHosts(w.operators[1]) {
+		w.requireCommand(w.operators[1], w.formatAttachment(w.operators[1])...)
+	}
+}
+
+// hasOutdatedHosts reports whether another operator has added or removed a host, or the directory of operator is lost.
+func (w *world) hasOutdatedHosts(operator *computer) bool {
+	return w.hostCount > 0 && (!statefile.Exists(filepath.Join(operator.directory, "network.json")) ||
+		slices.ContainsFunc(w.listHosts(true), func(host *computer) bool { return host.isListed.Load() != w.isHostRecorded(operator, host) }))
+}
+
+// applyRemedies runs the commands that the documentation names for the network's status. It reports whether nothing is left to do.
+func (w *world) applyRemedies(round int) (isComplete bool) {
+	operator := w.operators[0]
+	run := func(arguments ...string) bool {
+		if !strings.HasPrefix(arguments[len(arguments)-1], "--timeout") {
+			arguments = append(arguments, "--timeout=90s")
+		}
+		return w.startCommand(operator, arguments...).wait()
+	}
+	runOnNames := func(names []string, arguments ...string) {
+		if len(names) > 0 {
+			run(append(arguments, names...)...)
+		}
+	}
+	if w.hasOutdatedHosts(operator) {
+		run(w.formatAttachment(operator)...)
+	}
+	w.checkLastCopies()
+	status := w.readStatus()
+	if len(status.listNames(func(listed nodeStatus) bool { return len(listed.Cuts)+len(listed.LinkFaults) > 0 })) > 0 {
+		run("fault", "heal")
+	}
+	goodRelease := readLocked(w, func() string { return w.goodRelease })
+	for _, release := range filterSlice(releases, isFaulty) {
+		if len(status.listNames(func(listed nodeStatus) bool { return listed.Release == release })) > 0 {
+			run(slices.Concat([]string{"restart", "--release", release, "--to-release", goodRelease}, []string{"--force"}[:min(round, 1)])...)
+		}
+	}
+	w.adoptUnavailableDisks(status, run)
+	isUp := run("up", "--timeout=30s")
+	status = w.readStatus()
+	hasQuorum := len(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthServing })) > 0
+	if episode := w.getEpisode(); !hasQuorum && (episode.hasRecovery || episode.destroyedDiskCount > 0) {
+		w.recoverChain(status, round)
+		return false
+	}
+	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged }), "restart", "--resync", "--force")
+	var unfinished []func()
+	w.changeEpisode(func(e *episodeState) {
+		unfinished, e.unfinishedCommands, e.endExemptions = slices.Concat(e.endExemptions, e.unfinishedCommands), nil, nil
+	})
+	for _, finish := range unfinished {
+		finish()
+	}
+	w.removeLostHosts(run)
+	status = w.readStatus()
+	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.State == "draining" }), "drain")
+	w.checkLastCopies()
+	lost := readLocked(w, func() heights { return w.blocks.lost })
+	for _, missing := range status.MissingHeights.Subtract(status.MissingHeights.Subtract(lost)) {
+		run(slices.Concat([]string{"discard", fmt.Sprint(missing.First, "-", missing.Last)}, []string{"--force"}[:min(round/2, 1)])...)
+	}
+	return isUp && len(unfinished) == 0 && len(status.MissingHeights) == 0
+}
+
+func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) bool) {
+	for _, listed := range status.Nodes {
+		if listed.State == "drained" || listed.Disk.Reason == "" || listed.Disk.Reason == "available" {
+			continue
+		}
+		isDamaged := w.isDamaged(listed.DataDirectory)
+		// An interrupted resync or wipe may have written only some of its labels.
+		if episode := w.getEpisode(); episode.destroyedDiskCount == 0 && !episode.hasDeletingCommand && !isDamaged {
+			w.fail("resume", "the disk of %s is unavailable, although no fault has destroyed it: %s", listed.Name, listed.Reason)
+		}
+		if isDamaged && listed.Disk.Reason != "missing" {
+			for _, directory := range storage.ListLabeledDirectories(listed.DataDirectory) {
+				w.requireSuccess(os.RemoveAll(filepath.Join(directory, storage.LabelFileName)))
+			}
+		}
+		w.changeEpisode(func(e *episodeState) { e.hasRecovery = true }) // The adoption replaces a key.
+		run("up", "--adopt", listed.Name, "--timeout=10s")
+	}
+}
+
+// listDestroyedFlags names the hosts that are gone, and the nodes whose earlier disks are.
+func (w *world) listDestroyedFlags() (flags []string) {
+	for _, host := range w.listHosts(true) {
+		if host.isRetired.Load() && host.isListed.Load() {
+			flags = append(flags, "--destroyed", host.getAgentAddress())
+		}
+	}
+	return flags
+}
+
+func (w *world) recordSurvivingHeight() {
+	height := w.findSurvivingHeight()
+	w.changeEpisode(func(e *episodeState) { e.survivingHeight = height })
+}
+
+// recoverChain declares more in each round: the lost hosts, the replaced disks, and then --force.
+func (w *world) recoverChain(status networkStatus, round int) {
+	flags := w.listDestroyedFlags()
+	if round > 0 {
+		for _, name := range status.listNames(func(listed nodeStatus) bool { return len(listed.ReplacedInstances) > 0 }) {
+			flags = append(flags, "--destroyed", name)
+		}
+	}
+	if round > 2 {
+		flags = append(flags, "--force", "--trust-snapshot")
+	}
+	w.recordSurvivingHeight()
+	w.startCommand(w.operators[0], w.formatRecovery(append(flags, "--timeout=2m")...)...).wait()
+}
+
+func (w *world) removeLostHosts(run func(...string) bool) {
+	for _, host := range w.listHosts(true) {
+		if host.isRetired.Load() && host.isListed.Load() && (run("host", "remove", host.getAgentAddress()) || run("host", "remove", "--force", host.getAgentAddress())) {
+			host.isListed.Store(false)
+		}
+	}
+}
+
+// restoreSize adds nodes and hosts, so that the next episode starts with enough.
+func (w *world) restoreSize() {
+	for w.hostCount > 0 && len(w.listHosts(false)) < 3 && w.ctx.Err() == nil {
+		w.addHost(w.random)
+		w.sleep(time.Second)
+		for _, operator := range w.operators {
+			w.requireCommand(operator, "up", "--hosts", w.writeHostsFile(operator))
+		}
+	}
+	if count := minNodeCount - len(w.listNodeDirectories()); count > 0 && w.ctx.Err() == nil {
+		w.requireCommand(w.operators[0], "add", "--count", fmt.Sprint(count))
+		w.restoreHealth()
+	}
+}
+
+// checkAllAnswers requires that a healthy network serves every kept block, and repeats a sample of its answers.
+func (w *world) checkAllAnswers() {
+	running := w.listRunningNodes()
+	if w.ctx.Err() != nil {
+		return
+	}
+	var height uint64
+	var answered []*submission
+	w.runLocked(func() { height, answered = w.chain.getHeight(), w.clients.answered })
+	if readLocked(w, func() bool { return w.blocks.lost.Contains(height + 1) }) {
+		w.writeLine("test", "the run ends, because block %d was lost before the test had copied it", height+1)
+		w.cancel()
+		return
+	}
+	for range min(20, len(answered)) {
+		sent, target := drawElement(w.random, answered...), drawElement(w.random, running...)
+		var isDropped bool
+		w.runLocked(func() {
+			_, isDropped = w.chain.findDroppingEpoch(sent.result.Position.Epoch, sent.result.Position.Height)
+		})
+		var err error
+		if !isDropped && !w.waitUntil(settleTimeout, func() bool {
+			err = w.lookUpTransfer(target, sent)
+			return err == nil || w.mayLackHeight(sent.result.Height)
+		}) {
+			w.fail("resume", "%s does not repeat the answer for %+v from height %d: %v", target.config.Name, sent.Payment, sent.result.Height, err)
+		}
+	}
+}
+
+// checkDeletion requires that 'down --delete' leaves no node, and only the user's files.
+func (w *world) checkDeletion() {
+	if w.ctx.Err() != nil {
+		return
+	}
+	w.runLocked(func() {
+		for _, made := range w.chain.unchecked {
+			if time.Since(made.madeAt) > settleTimeout {
+				w.failLocked(made.promise, "%s, at position %s, which the chain has never reached", made.description, made.position)
+			}
+		}
+	})
+	w.exemptFromLatency()
+	w.endangerHeights(newHeights(1, 1<<62))
+	machines := append(w.listHosts(false), w.operators[0])
+	for _, target := range machines {
+		w.requireSuccess(statefile.Write(vfs.OS{}, filepath.Join(target.directory, "genesis", "notes.txt"), nil))
+	}
+	w.requireCommand(w.operators[0], "down", "--delete")
+	w.sleep(stopCheckDelay)
+	if err := w.checkProcesses("no node", func(*nodeProcess) bool { return false }); err != nil {
+		w.fail("command", "after 'down --delete', %v", err)
+	}
+	for _, target := range machines {
+		if paths := listDataPaths(target); len(paths) > 0 || !statefile.Exists(filepath.Join(target.directory, "genesis", "notes.txt")) {
+			w.fail("command", "'down --delete' has deleted the user's file on %s, or has left %v", target.Name, paths)
+		}
+	}
+}
