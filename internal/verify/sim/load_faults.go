@@ -19,6 +19,13 @@ var loadFaults = map[string]loadFault{
 		c.pauseProposerAmong(1)
 		return c.resumeNodes
 	},
+	"proposer-machine": func(c *Cluster, _ *LoadOptions) func() { return c.failMachines(1, (*node).crash) },
+	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay = 200 * time.Millisecond })
+	},
+	"lossy-fifth": func(c *Cluster, _ *LoadOptions) func() {
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.loss = 0.2 })
+	},
 	"stall": func(c *Cluster, _ *LoadOptions) func() {
 		c.pauseNodes(len(c.nodes) / 2)
 		return c.resumeNodes
@@ -69,6 +76,20 @@ var loadFaults = map[string]loadFault{
 		}
 		return func() {}
 	},
+}
+
+// failMachines calls begin for the validators of count machines, of which the proposer's is one.
+func (c *Cluster) failMachines(count int, begin func(*node)) (undo func()) {
+	isFailed := map[*machine]bool{c.findProposer().machine: true}
+	for len(isFailed) < count {
+		isFailed[c.machines[c.random.IntN(len(c.machines))]] = true
+	}
+	for _, n := range c.nodes {
+		if isFailed[n.machine] {
+			begin(n)
+		}
+	}
+	return c.endSicknesses
 }
 
 // stallMachines takes the hypervisor's share once more from each machine, in slices that are long enough for timeouts.
