@@ -103,7 +103,7 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true
 	}
-	if a.countedAt == 0 || now-a.countedAt > proposer.BlockInterval {
+	if a.countedAt == 0 || now-a.countedAt > waitingCountInterval {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
 			if f.pending.waitingCounts.byAccount[entry.From] == 0 || !f.isAwaitingNonces(entry) {

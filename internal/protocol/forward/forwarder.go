@@ -83,7 +83,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	now, tip := f.step.Now, f.chain.GetTip()
 	state, isRecent := f.getNonceState(tip, transfer.NonceKey()), age < mempool.OverdueAge
 	switch {
-	case f.isSettled(transfer.NonceKey()):
+	case (state == ledger.NonceUsed || state == ledger.NonceExpired) && f.isSettled(transfer.NonceKey()):
 		return ErrNonceSettled
 	case f.updateSignature(&f.pending, transfer):
 		return nil
@@ -93,7 +93,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		f.lastRefusalAt = now
 		return err
 	}
-	f.pending.Add(now, transfer, now-age).IsInOrder = f.isInOrder(transfer.NonceKey())
+	f.pending.Add(now, transfer, now-age).IsInOrder = f.followsInOrder(transfer.NonceKey())
 	if state == ledger.NonceUsed {
 		f.chain.MarkUrgent(tip.Height)
 	}

@@ -164,7 +164,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers, isVerified bool) me
 			if batch.OmittedBy != 0 {
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
-		case f.isSettled(transfer.NonceKey()):
+		case !isVerified && f.isSettled(transfer.NonceKey()):
 		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
 			!isRecent && f.isProposer() && f.isBacklogFull(),
 			!f.admitToPool(transfer.NonceKey(), f.pool.Len()+unverifiedCount):

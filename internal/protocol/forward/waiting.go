@@ -108,8 +108,13 @@ func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
 
 // isInOrder reports whether key opens no gap once the pending transfers with lower nonces are decided.
 func (f *Forwarder) isInOrder(key chain.NonceKey) bool {
+	return f.followsInOrder(key) || !f.opensGap(key)
+}
+
+// followsInOrder reports whether the nonce before key is pending and in order. Without one it reads no ledger.
+func (f *Forwarder) followsInOrder(key chain.NonceKey) bool {
 	predecessor := f.pending.FindFirst(chain.NonceKey{Account: key.Account, Nonce: key.Nonce - 1})
-	return predecessor != nil && predecessor.IsInOrder || !f.opensGap(key)
+	return predecessor != nil && (predecessor.IsInOrder || !f.opensGap(predecessor.NonceKey()))
 }
 
 func (f *Forwarder) opensGap(key chain.NonceKey) bool {

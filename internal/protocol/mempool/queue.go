@@ -34,8 +34,8 @@ type Entry struct {
 	// BornAt is when its client first sent it, and AddedAt when this Queue got it.
 	BornAt, AddedAt time.Duration
 	// The other exported fields belong to the Queue's user. LookaheadAt is when the entry was last sent ahead of its
-	// predecessors, or 0. IsDelegated says that a peer has taken it over, and IsInOrder that it opens no gap after the
-	// entries before it. IsListed says that it is a candidate for the oldest work.
+	// predecessors, or 0. IsDelegated says that a peer has taken it over, and IsInOrder that it follows
+	// consecutive entries that open no gap. IsListed says that it is a candidate for the oldest work.
 	Route                            Route
 	LookaheadAt                      time.Duration
 	IsDelegated, IsInOrder, IsListed bool
@@ -111,7 +111,7 @@ func (q *Queue) FindFirst(key chain.NonceKey) *Entry {
 	if q.count == 0 {
 		return nil
 	}
-	return findInList(*q.byNonce.getBucket(key), key)
+	return q.byNonce.find(key)
 }
 
 // Find yields the entries that compete for key.
