@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -115,12 +114,11 @@ func (s *Server) encodeLargeRead(ctx context.Context, value any) (data json.RawM
 }
 
 // recordAdmission applies the errors of Backend.Submit to the connection's share of the budget: its
-// turns shrink while most of its transfers are repeats or refused. A full node refuses everybody's, and small turns
-// would then make each signature several times as costly.
+// turns shrink while most of its transfers are repeats or refused.
 func (c *connection) recordAdmission(failures []error) {
 	wastedCount := 0
 	for _, err := range failures {
-		if err != nil && (!errors.Is(err, ErrPoolFull) || errors.Is(err, ErrAccountFull)) {
+		if err != nil {
 			wastedCount++
 		}
 	}
