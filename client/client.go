@@ -215,13 +215,21 @@ func (r *trackedRequest) checkAnswer(answer any) (err error) {
 		typed.withholdUnconfirmed()
 	case *Block:
 		if typed.Unconfirmed {
-			return &Error{
-				StatusCode: http.StatusServiceUnavailable, Code: CodeUnavailable, Health: HealthStalled, AcceptedHeight: typed.AcceptedHeight,
-				Message: fmt.Sprintf("block %d is unconfirmed: the node is stalled, so a recovery may have replaced its chain; use another node or retry later", typed.Height),
-			}
+			return newUnconfirmedError(fmt.Sprint("block ", typed.Height), typed.AcceptedHeight)
+		}
+	case *StatementPage:
+		if typed.Unconfirmed {
+			return newUnconfirmedError("the statement", typed.AcceptedHeight)
 		}
 	}
 	return r.addAnswer(answer.(interface{ getChainView() ChainView }).getChainView())
+}
+
+func newUnconfirmedError(subject string, acceptedHeight uint64) error {
+	return &Error{
+		StatusCode: http.StatusServiceUnavailable, Code: CodeUnavailable, Health: HealthStalled, AcceptedHeight: acceptedHeight,
+		Message: subject + " is unconfirmed: the node is stalled, so a recovery may have replaced its chain; use another node or retry later",
+	}
 }
 
 func callJSON[T any](ctx context.Context, c *Client, method, path string, query url.Values, body io.Reader) (result T, err error) {

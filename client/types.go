@@ -160,17 +160,20 @@ type Status struct {
 	InvalidProposals []InvalidProposal `json:"invalid_proposals,omitempty" doc:"The last invalid block of each of up to 16 proposers, oldest first. Unlike demotions, these do not expire."`
 	Bottleneck       string            `json:"bottleneck,omitempty" doc:"While the network or this node is overloaded, the stage that holds transfers back, in English."`
 
-	HistoryFromHeight uint64        `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
-	HistoryRanges     []HeightRange `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
-	KnownArchives     []string      `json:"known_archives,omitempty" doc:"The names in archive_set, whether or not those nodes run. Until that set has a member or is disabled, the archive nodes that this node knew before the format switch."`
-	ArchivedRanges    []HeightRange `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
-	ArchiveSet        *ArchiveSet   `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
-	UncheckedRanges   []HeightRange `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`
-	WithheldRanges    []HeightRange `json:"withheld_ranges,omitempty" doc:"The heights of stored blocks that are not proven to be on the node's chain. The node neither serves nor prunes them."`
-	LostRanges        []HeightRange `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
-	SnapshotHeight    uint64        `json:"snapshot_height"`
-	SnapshotHash      string        `json:"snapshot_hash"`
-	Sync              SyncStatus    `json:"sync,omitzero"`
+	HistoryFromHeight uint64         `json:"history_from_height" doc:"Lowest height from which the node stores every block up to accepted_height."`
+	HistoryRanges     []HeightRange  `json:"history_ranges,omitempty" doc:"The heights whose blocks the node stores, in ascending order."`
+	KnownArchives     []string       `json:"known_archives,omitempty" doc:"The names in archive_set, whether or not those nodes run. Until that set has a member or is disabled, the archive nodes that this node knew before the format switch."`
+	ArchivedRanges    []HeightRange  `json:"archived_ranges,omitempty" doc:"The heights that archive nodes last told this node that they store. Empty on an archive node."`
+	ArchiveSet        *ArchiveSet    `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
+	UncheckedRanges   []HeightRange  `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`
+	WithheldRanges    []HeightRange  `json:"withheld_ranges,omitempty" doc:"The heights of stored blocks that are not proven to be on the node's chain. The node neither serves nor prunes them."`
+	IndexedRanges     []HeightRange  `json:"indexed_ranges,omitempty" doc:"The heights that this archive node's index of accounts and nonces covers."`
+	TieredRanges      []HeightRange  `json:"tiered_ranges,omitempty" doc:"The heights of history_ranges that the node reads from its history stores."`
+	HistoryStores     []HistoryStore `json:"history_stores,omitempty" doc:"The object stores to which this archive node tiers its history."`
+	LostRanges        []HeightRange  `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
+	SnapshotHeight    uint64         `json:"snapshot_height"`
+	SnapshotHash      string         `json:"snapshot_hash"`
+	Sync              SyncStatus     `json:"sync,omitzero"`
 
 	PendingTransfers int      `json:"pending_transfers" doc:"Undecided transfers that clients submitted to this node."`
 	PooledTransfers  int      `json:"pooled_transfers" doc:"Transfers that this node holds as a collector or proposer."`

@@ -114,7 +114,9 @@ func (g *Genesis) validate() error {
 func (g *Genesis) Bytes() []byte { return g.encoded }
 
 // VerifyAccounts checks that accounts is the table that g commits to.
-func (g *Genesis) VerifyAccounts(accounts Accounts) error { return g.VerifyAccountsHash(ComputeHash(accounts)) }
+func (g *Genesis) VerifyAccounts(accounts Accounts) error {
+	return g.VerifyAccountsHash(ComputeHash(accounts))
+}
 
 // VerifyAccountsHash is VerifyAccounts for a table with that hash.
 func (g *Genesis) VerifyAccountsHash(hash Hash) error {

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -95,7 +96,7 @@ original network gets chain_replaced. With --hosts, first run 'snownet init' as 
 
 // runOnBucket opens location, calls run and prints its report, which verb introduces.
 func (a *application) runOnBucket(ctx context.Context, location string, mayCreate bool, verb string, run func(*objectstore.Bucket) (*backup.Report, error)) error {
-	bucket, err := objectstore.Open(ctx, location, mayCreate)
+	bucket, err := objectstore.Open(ctx, vfs.OS{}, location, mayCreate)
 	if err != nil {
 		return newUsageError("open the backup's location: %w", err)
 	}

@@ -146,6 +146,8 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` that peers and clients are told (default: that of the addresses)")
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
+	flags.StringArrayVar(&config.HistoryStores, "history-stores", nil, "file:// or s3:// `URL` to which an archive node tiers its history; repeat it for each store")
+	flags.BoolVar(&config.DurableStore, "durable-store", false, "let one history store alone hold a block, instead of two")
 	flags.Int64Var(&config.RetentionBytes, "retention-bytes", store.DefaultRetentionBytes, "size limit of the history")
 	flags.Float64Var(&config.BackfillMiBPerSecond, "backfill-mib-per-second", nodeconfig.DefaultBackfillMiBPerSecond, "rate limit for an archive node's download of older history; other nodes use an eighth")
 	flags.Uint64Var(&config.MinBackfillHeight, "min-backfill-height", 0, "download no history below this `height`, unless the node is an archive")

@@ -38,6 +38,7 @@ var commandGroups = []struct {
 		newExplainCommand,
 		newTransferCommand,
 		newBalanceCommand,
+		newStatementCommand,
 		newAcknowledgeCommand,
 		newTraceCommand,
 		newLedgerCommand,

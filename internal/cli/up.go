@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/storage/objectstore"
 )
 
 func newUpCommand(app *application) *cobra.Command {
@@ -96,6 +97,8 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 	flags.IntVar(&options.SiteCount, "sites", 0, describeFlag("number of sites", 1))
 	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
 	archiveCount := flags.Int("archive", 0, describeFlag("number of nodes that keep all history", "one in each site"))
+	storeLocations := flags.StringArray("history-store", nil, "directory, file:// or s3:// `URL` to which archive nodes tier their history; repeat it for each store")
+	flags.BoolVar(&options.HistoryStores.IsDurable, "durable-store", false, "let one history store alone hold a block, instead of two")
 	retention := flags.String("retention", "", describeFlag("`size` of the history that the other nodes keep", "512MiB"))
 	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describeFlag("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
 	flags.StringVar(&options.Release, "release", "", describeFlag("release to run; see 'snownet release'", "this binary"))
@@ -108,6 +111,9 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 		}
 		if flags.Changed("archive") {
 			options.ArchiveCount = archiveCount
+		}
+		if options.HistoryStores.URLs, err = objectstore.NormalizeLocations(*storeLocations); err != nil {
+			return newUsageError("--history-store: %w", err)
 		}
 		if options.RetentionBytes, err = parseRetention(*retention); err == nil && *hostsPath != "" {
 			options.HostAddresses, err = cluster.ReadHostsFile(*hostsPath)

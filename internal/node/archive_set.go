@@ -144,6 +144,7 @@ func (s *session) addArchiveStatus(status *client.Status) {
 	status.KnownArchives, status.ArchivedRanges = s.node.listKnownArchives(view.Archives), convertRanges(s.pruner.ListArchivedRanges())
 	status.UncheckedRanges = convertRanges(s.node.storage.History.ListUncheckedRanges())
 	status.Warnings = append(status.Warnings, s.node.listOutcomeWarnings(view.Archives.ListDiscarded())...)
+	s.node.addArchivingStatus(status)
 	lostRanges := s.backfiller.ListLostRanges()
 	status.LostRanges = convertRanges(lostRanges)
 	if lost := interval.Subtract(lostRanges, interval.Merge(view.Archives.ListDiscarded(), s.node.storage.History.ListWithheldRanges())); len(lost) > 0 {

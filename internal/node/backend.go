@@ -164,13 +164,19 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 		return chain.NonceUse{}, api.ErrNonceUnused
 	}
 
-	searched := n.storage.History.ListCheckedRanges()
+	searched := n.storage.History.ListSearchableRanges()
 	use, err := readChecked(ctx, n.firstCheckDone, func() (use chain.NonceUse, err error) {
-		if budgetErr := n.lookupBudget.RunLookup(ctx, func() { use, err = n.storage.History.FindCheckedNonceUse(key) }); budgetErr != nil {
+		if budgetErr := n.lookupBudget.RunLookup(ctx, func() { use, err = n.storage.History.FindLocalNonceUse(key) }); budgetErr != nil {
 			return use, budgetErr
 		}
 		return use, err
 	})
+	if errors.Is(err, storage.ErrOnlyInStores) { // A slow store must hold no turn and no slot of the local look-ups.
+		if err := api.BeginPeerLookup(ctx); err != nil {
+			return chain.NonceUse{}, err
+		}
+		use, err = n.storage.History.FindCheckedNonceUse(key)
+	}
 	if err == nil {
 		return use, nil
 	}
@@ -179,7 +185,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 	// lookupErr is why a use that the search did not find may still be stored somewhere.
 	var lookupErr error
-	if searched = interval.Intersect(searched, n.storage.History.ListCheckedRanges()); !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
+	if searched = interval.Intersect(searched, n.storage.History.ListSearchableRanges()); !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
 		searched, lookupErr = nil, err
 	}
 	unsearched := interval.Subtract([]interval.Range{{First: 1, Last: height}}, searched)
@@ -237,7 +243,9 @@ func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 }
 
 // StoresBlock implements api.Backend.
-func (n *Node) StoresBlock(height uint64) bool { return n.findFirstStoredHeight(height) <= height }
+func (n *Node) StoresBlock(height uint64) bool {
+	return n.findFirstStoredHeight(height) <= height && !n.storage.History.IsOnlyInStores(height)
+}
 
 // ReadHeader implements api.Backend.
 func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
@@ -256,6 +264,7 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 // or unchecked.
 func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory) error) error {
 	_, isDamaged := errors.AsType[*storage.DamageError](localError)
+	isDamaged = isDamaged || errors.Is(localError, storage.ErrStoresUnavailable)
 	isHeld := isDamaged || errors.Is(localError, storage.ErrUnchecked)
 	if !isHeld && !errors.Is(localError, storage.ErrNotStored) {
 		return localError
@@ -268,7 +277,7 @@ func (n *Node) retryAtPeers(localError error, read func(context.Context, *states
 		return nil
 	case !errors.Is(err, statesync.ErrGone):
 		return convertAbsence(err)
-	case isDamaged: // The salvage may still make the block readable.
+	case isDamaged: // The salvage, or the return of a store, may still make the block readable.
 		return convertAbsence(localError)
 	}
 	return api.ErrPruned

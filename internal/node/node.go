@@ -47,6 +47,7 @@ import (
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -84,9 +85,10 @@ type Node struct {
 	// Tests set logSegmentBytes, which replaces the store's default.
 	logSegmentBytes int64
 
-	server       *api.Server
-	apiURL       string
-	lookupBudget api.LookupBudget
+	server                        *api.Server
+	apiURL                        string
+	lookupBudget, statementBudget api.LookupBudget
+	archivingErrors               archivingErrors
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 
@@ -129,6 +131,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	}
 	n.stateFiles, n.pid = cmp.Or[vfs.FileSystem](environment.StateFiles, vfs.OS{}), cmp.Or(environment.PID, os.Getpid())
 	n.adjustStore, n.ruleTable = environment.AdjustStore, environment.RuleTable
+	n.statementBudget = api.NewLookupBudget(runtime.GOMAXPROCS(0))
 	n.role.set.Store(new(archiveset.Set))
 	n.loadUnregisteredRole()
 	firstCheckDone := make(chan struct{})
@@ -258,6 +261,7 @@ func (n *Node) openStorage(ctx context.Context) (err error) {
 	options := store.Options{
 		Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
+		Stores:    history.StoreConfig{URLs: n.config.HistoryStores, IsDurable: n.config.DurableStore},
 		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
 	}
 	if n.adjustStore != nil {

@@ -70,6 +70,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	n.currentSession.Store(s)
 	s.applyControl()
 	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
+	statesync.ServeStatements(network, n.storage.History, n.checkChainIsServable, n.statementBudget.RunLookup)
 	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
 	statesync.ServeProcessEpoch(network, s.getProcessEpoch)
 	n.logger.Info("node started", "validator_id", self.ID, "site", self.Site, "release", n.config.Release,
@@ -83,6 +84,8 @@ func (n *Node) runSession(ctx context.Context) error {
 	group.Go(func() error { return s.verifyEpochClaims(ctx) })
 	group.Go(func() error { return s.maintainArchiveEntry(ctx) })
 	group.Go(func() error { return s.runPruner(ctx) })
+	group.Go(func() error { return s.runIndexer(ctx) })
+	group.Go(func() error { return s.runUploader(ctx) })
 	// The second scrubber reaches recent blocks while peers still hold them, however long the history is.
 	group.Go(func() error { return s.runScrubber(ctx, math.MaxInt64) })
 	group.Go(func() error { return s.runScrubber(ctx, store.DefaultRetentionBytes) })

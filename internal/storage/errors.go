@@ -11,6 +11,10 @@ import (
 var (
 	// ErrNotStored means that this store lacks the block, nonce or snapshot. Another may have it.
 	ErrNotStored = errors.New("not stored on this node")
+	// ErrStoresUnavailable means that no history store has supplied an intact copy of a block that only they hold.
+	ErrStoresUnavailable = errors.New("no history store supplied the block")
+	// ErrOnlyInStores means that a read needs a history store, and that its caller did not want to wait for one.
+	ErrOnlyInStores = errors.New("the block is only in the history stores")
 	// ErrForked means that a block contradicts the stored history.
 	ErrForked = errors.New("block contradicts the stored history")
 	// ErrOutcomesDiffer means that a block is stored with other outcomes: two releases disagree.

@@ -10,15 +10,16 @@ const (
 	SnapshotDirectoryName   = "snapshots"
 	HistoryDirectoryName    = "history"
 	QuarantineDirectoryName = "quarantine"
+	IndexDirectoryName      = "index"
 )
 
-// SubdirectoryNames lists all of them.
+// SubdirectoryNames lists all but the index, which only an archive creates.
 var SubdirectoryNames = []string{LogDirectoryName, SnapshotDirectoryName, HistoryDirectoryName, QuarantineDirectoryName}
 
 // LabelFileName is the file that package label keeps in each of ListLabeledDirectories.
 const LabelFileName = "label"
 
-// ListLabeledDirectories returns dataDirectory, and then its subdirectories except the quarantine.
+// ListLabeledDirectories returns dataDirectory, and then its subdirectories except the quarantine and the index.
 func ListLabeledDirectories(dataDirectory string) (paths []string) {
 	for _, name := range []string{".", LogDirectoryName, SnapshotDirectoryName, HistoryDirectoryName} {
 		paths = append(paths, filepath.Join(dataDirectory, name))

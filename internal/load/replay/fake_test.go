@@ -282,6 +282,8 @@ func (n *fakeNode) ChangeArchives(client.ArchiveChange) error { return api.ErrFo
 
 func (n *fakeNode) BeginDrain(string) error { return api.ErrForbidden }
 
+func (*fakeNode) ExtendStatement(context.Context, *chain.Statement) error { return api.ErrUnavailable }
+
 func (*fakeNode) StoresBlock(uint64) bool { return true }
 
 func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {

@@ -54,10 +54,12 @@ type Backend interface {
 	ReadLedger(read func(ledger Ledger, height uint64)) error
 	// ReadBlock returns the block at a height from 1 to the published accepted height, or ErrPruned.
 	ReadBlock(height uint64) (chain.ExecutedBlock, error)
-	// StoresBlock reports whether ReadBlock is expected to answer without a peer.
+	// StoresBlock reports whether ReadBlock is expected to answer without a peer or a history store.
 	StoresBlock(height uint64) bool
 	// ReadHeader is ReadBlock for the header and the block's ID only.
 	ReadHeader(height uint64) (chain.Header, chain.Hash, error)
+	// ExtendStatement advances statement, which is not finished, unless ctx ends. Its errors are those of ReadBlock, for statement.Next.
+	ExtendStatement(ctx context.Context, statement *chain.Statement) error
 	// CheckAncestry decides whether the accepted chain has blockID at height. ancestry.Unknown has an error that says why.
 	CheckAncestry(ctx context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error)
 

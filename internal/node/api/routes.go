@@ -40,6 +40,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 	s.registerHandler(document, describePostTransfers(schemas), s.postTransfers)
 	s.registerHandler(document, describeStreamTransfers(schemas), s.streamTransfers)
 	s.registerHandler(document, describeStreamBlocks(schemas), s.streamBlocks)
+	s.registerHandler(document, describeGetStatement(schemas), s.getStatement)
 	if metrics != nil {
 		document.AddOperation(describeMetrics())
 		s.router.Handle("GET /metrics", metrics)

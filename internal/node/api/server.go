@@ -63,6 +63,7 @@ type Server struct {
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
+	statementReads, statementStreams                                                            *concurrencyLimit
 	blockStreams, peerBlockStreams, blockReads, peerBlockReads                                  *concurrencyLimit
 }
 
@@ -85,6 +86,8 @@ func NewServer(config Config) *Server {
 		peerLookups:      newLookupLimit("look-ups at peers"),
 		blockStreams:     newConcurrencyLimit("block streams", maxBlockStreams, minRequestIdleTime),
 		peerBlockStreams: newConcurrencyLimit("block streams at peers", maxBlockStreams, minRequestIdleTime),
+		statementReads:   newConcurrencyLimit("statement reads", maxStatementReads, minRequestIdleTime),
+		statementStreams: newConcurrencyLimit("statement streams", min(maxStatementStreams, connectionLimit/4+1), minRequestIdleTime),
 		blockReads:       newConcurrencyLimit("block reads", maxBlockReads, minRequestIdleTime),
 		peerBlockReads:   newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
 		largeBodies:      newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),

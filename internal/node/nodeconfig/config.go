@@ -10,9 +10,11 @@ import (
 	"net/netip"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage/objectstore"
 )
 
 // DefaultBackfillMiBPerSecond is about 190,000 transfers a second. See journal/state-sync.md.
@@ -67,6 +69,10 @@ type Config struct {
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
 	Archive        bool  `json:"archive,omitempty"`
 	RetentionBytes int64 `json:"retention_bytes,omitempty"`
+	// HistoryStores are the file:// or s3:// URLs to which the node tiers its history while it is an archive. It drops a
+	// segment only once two of them hold it, or one with DurableStore. The default is those that its data directory records.
+	HistoryStores []string `json:"history_stores,omitempty"`
+	DurableStore  bool     `json:"durable_store,omitempty"`
 	// BackfillMiBPerSecond throttles an archive node's download of older history. Other nodes use an
 	// eighth of it. 0 means the default.
 	BackfillMiBPerSecond float64 `json:"backfill_mib_per_second,omitempty"`
@@ -119,6 +125,12 @@ func (c Config) Validate() error {
 		require(c.AdvertiseHost != "" || !isWildcardHost(host), "advertise_host is required, since peer_address %q names no single host", c.PeerAddress)
 	}
 	require(c.RetentionBytes == 0 || c.RetentionBytes >= MinRetentionBytes, "retention_bytes %d must be at least %d", c.RetentionBytes, MinRetentionBytes)
+	if normalized, err := objectstore.NormalizeLocations(c.HistoryStores); err != nil {
+		require(false, "history_stores: %v", err)
+	} else {
+		require(slices.Equal(normalized, c.HistoryStores), "history_stores must be written as %q", normalized)
+	}
+	require(!c.DurableStore || len(c.HistoryStores) > 0, "durable_store needs history_stores")
 	require(c.BackfillMiBPerSecond >= 0, "backfill_mib_per_second %g must not be negative", c.BackfillMiBPerSecond)
 	require(c.ReceiveIntervalMs >= 0, "receive_interval_ms %g must not be negative", c.ReceiveIntervalMs)
 	if c.PprofAddress != "" {

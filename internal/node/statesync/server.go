@@ -128,17 +128,14 @@ func readHeaders(history *history.History, request rangeRequest) (reply []byte, 
 
 func findStoredUse(dataStore *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
 	report.Coverage, report.Key = coverage, formatNonceKey(key)
-	before, err := buildSummary(dataStore, coverage)
-	if err != nil {
-		return report, err
-	}
+	before := dataStore.History.ListSearchableRanges()
 	if use, err := dataStore.History.FindCheckedNonceUse(key); err == nil {
 		report.Use = &use
 	} else if !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
 		return report, err
 	}
 	// The history may have grown or been pruned during the look-up.
-	report.Searched = interval.Intersect(before.excludeUnchecked().Ranges, dataStore.History.ListRanges())
+	report.Searched = interval.Intersect(before, dataStore.History.ListSearchableRanges())
 	return report, nil
 }
 

@@ -4,7 +4,7 @@
 // so an interrupted backup is none. Backups at one location share their objects, and are of one chain.
 //
 //	manifests/HEIGHT-BLOCKID-HASH    a manifest, in JSON
-//	blocks/FIRST-LAST-HASH           consecutive blocks and their outcomes, highest first
+//	blocks/FIRST-LAST-BLOCKID-HASH   consecutive blocks and their outcomes, highest first, shared with a history store
 //	ids/FIRST-LAST-HASH              the block IDs of a span that has discarded blocks
 //	snapshots/HEIGHT-HASH            an encoded state, whose hash one of the blocks carries
 //	network/NAME-HASH                the genesis, the accounts, the account seed, and the caller's files
@@ -136,8 +136,9 @@ type listedBackup struct {
 
 // listBackups returns the backups in bucket, the highest last.
 func listBackups(ctx context.Context, bucket *objectstore.Bucket) (backups []listedBackup, err error) {
-	keys, err := bucket.ListKeys(ctx, manifestPrefix)
-	for _, key := range keys {
+	objects, err := bucket.ListObjects(ctx, manifestPrefix)
+	for _, object := range objects {
+		key := object.Key
 		listed, blockID := listedBackup{key: key}, ""
 		if _, err := fmt.Sscanf(key, manifestPrefix+"%d-%64s-", &listed.height, &blockID); err != nil || listed.blockID.UnmarshalText([]byte(blockID)) != nil {
 			return nil, fmt.Errorf("%s is not named %sHEIGHT-BLOCKID-HASH", key, manifestPrefix)

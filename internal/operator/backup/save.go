@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -59,6 +60,9 @@ func Save(ctx context.Context, network *cluster.Network, bucket *objectstore.Buc
 		}
 		s.earlierIDLists = last.IDLists
 		s.reusable = slices.DeleteFunc(last.Segments, func(stored segment) bool { return stored.IsUnchecked })
+	}
+	if err := s.addListedSegments(ctx); err != nil {
+		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
 		err := s.saveChain(ctx)
@@ -116,13 +120,9 @@ func (s *saver) saveChain(ctx context.Context) (err error) {
 
 // copyBlocks adds those missing blocks of heights that an earlier backup or a node has, and that are proven.
 func (s *saver) copyBlocks(ctx context.Context, heights interval.Range) error {
-	for _, stored := range s.reusable {
-		if heights.Contains(stored.FirstHeight) && s.canAddSegment(ctx, stored) {
-			if _, err := s.bucket.Read(ctx, stored.Key); err == nil {
-				s.addSegment(stored)
-			} else if !objectstore.IsRepairable(err) {
-				return err
-			}
+	for index := range s.reusable {
+		if err := s.reuseSegment(ctx, &s.reusable[index], heights); err != nil {
+			return err
 		}
 	}
 	for _, node := range s.sources.nodes {
@@ -133,6 +133,45 @@ func (s *saver) copyBlocks(ctx context.Context, heights interval.Range) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// addListedSegments appends to s.reusable the other objects with blocks, which archive nodes may have uploaded, highest first.
+func (s *saver) addListedSegments(ctx context.Context) error {
+	objects, err := s.bucket.ListObjects(ctx, history.BlockObjectPrefix)
+	isKnown := map[string]bool{}
+	for _, stored := range s.reusable {
+		isKnown[stored.Key] = true
+	}
+	for _, object := range slices.Backward(objects) {
+		if named, isValid := history.ParseBlockObject(object.Key); isValid && !isKnown[object.Key] {
+			s.reusable = append(s.reusable, segment{FirstHeight: named.Heights.First, LastHeight: named.Heights.Last, BlockID: named.BlockID, Key: object.Key})
+		}
+	}
+	return err
+}
+
+// reuseSegment adds stored if it begins within heights, fills a gap, is proven and is intact. A segment
+// without Bytes is known only by its key, so it counts only if its headers commit to its outcomes.
+func (s *saver) reuseSegment(ctx context.Context, stored *segment, heights interval.Range) error {
+	if stored.Key == "" || stored.LastHeight > s.Head.Height || !heights.Contains(stored.LastHeight) && !heights.Contains(stored.FirstHeight) || !s.canAddSegment(ctx, *stored) {
+		return nil
+	}
+	encoded, err := s.bucket.Read(ctx, stored.Key)
+	if err != nil && !objectstore.IsRepairable(err) {
+		return err
+	}
+	if err == nil && stored.Bytes == 0 {
+		read, blocks, decodeErr := decodeSegment(encoded)
+		if read.Key = stored.Key; decodeErr == nil && read.getHeights() == stored.getHeights() && read.BlockID == stored.BlockID && blocks[len(blocks)-1].HasResult() {
+			*stored = read
+		}
+	}
+	if err != nil || stored.Bytes == 0 {
+		stored.Key = "" // Its heights are copied from a node.
+		return nil
+	}
+	s.addSegment(*stored)
+	return nil
 }
 
 // copyFromNode copies missing from the top. It stops above a reusable segment that has just become proven.
@@ -154,7 +193,7 @@ func (s *saver) copyFromNode(ctx context.Context, node inventory.NodeStatus, mis
 			}
 			continue
 		}
-		if read.Key, err = s.bucket.Write(ctx, fmt.Sprintf("blocks/%016d-%016d-", read.FirstHeight, read.LastHeight), encoded); err != nil {
+		if read.Key, err = s.bucket.Write(ctx, history.FormatBlockObjectPrefix(read.getHeights(), read.BlockID), encoded); err != nil {
 			return err
 		}
 		read.IsUnchecked = overlapsAny(read.getHeights(), node.Detail.UncheckedRanges)

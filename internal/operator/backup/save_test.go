@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
 func TestIDListThatNoNodeHasComesFromTheLastBackup(t *testing.T) {
-	bucket, err := objectstore.Open(t.Context(), t.TempDir(), false)
+	bucket, err := objectstore.Open(t.Context(), vfs.OS{}, t.TempDir(), false)
 	require.NoError(t, err)
 	ids, otherIDs := ancestry.IDList{{1}, {2}}, ancestry.IDList{{1}, {3}}
 	key, err := bucket.Write(t.Context(), "ids/", ids.AppendEncoded(nil))

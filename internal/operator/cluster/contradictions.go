@@ -49,6 +49,7 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 		require(given.Equal(actual) || given.Equal(storedParameters.FieldByIndex(field.Index)), strings.TrimSuffix(field.Tag.Get("json"), ",omitempty"), given, actual)
 	}
 	require(options.RetentionBytes == 0 || options.RetentionBytes == existing.RetentionBytes, "retention bytes", options.RetentionBytes, existing.RetentionBytes)
+	require(len(options.HistoryStores.URLs) == 0 || reflect.DeepEqual(options.HistoryStores, existing.HistoryStores), "history stores", options.HistoryStores, existing.HistoryStores)
 	intervalMs := convertToMs(options.ReceiveInterval)
 	require(intervalMs == 0 || intervalMs == existing.ReceiveIntervalMs, "receive interval (ms)", intervalMs, existing.ReceiveIntervalMs)
 	omitted := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return !slices.Contains(options.HostAddresses, address) })

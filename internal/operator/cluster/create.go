@@ -94,6 +94,7 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions, register
 		return newOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
 	}
 	current := &state{Version: stateVersion, Settings: settings{
+		HistoryStores:  options.HistoryStores,
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
 	current.Settings.ClientAccounts = options.ClientAccounts

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/protocol/snow"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // The defaults and limits of UpOptions.
@@ -47,6 +48,8 @@ type UpOptions struct {
 	ArchiveCount   *int
 	Parameters     chain.Parameters
 	RetentionBytes int64
+	// HistoryStores are those to which the archive nodes tier their history.
+	HistoryStores history.StoreConfig
 	// ReceiveInterval is how often nodes read datagrams: a longer one saves CPU and delays every hop.
 	// The default is nodeconfig.DefaultReceiveIntervalMs. See journal/cpu.md.
 	ReceiveInterval time.Duration
@@ -83,6 +86,8 @@ func (o UpOptions) Validate() error {
 	require(o.SiteCount >= 0 && o.SiteCount <= maxSiteCount, "site count %d must be 1 to %d", o.SiteCount, maxSiteCount)
 	require(o.ArchiveCount == nil || *o.ArchiveCount >= 0, "the archive count must not be negative")
 	require(o.RetentionBytes == 0 || o.RetentionBytes >= nodeconfig.MinRetentionBytes, "retention of %d bytes must be at least %d", o.RetentionBytes, nodeconfig.MinRetentionBytes)
+	require(!o.HistoryStores.IsDurable || len(o.HistoryStores.URLs) > 0, "--durable-store needs --history-store")
+	require(len(o.HistoryStores.URLs) == 0 || o.ArchiveCount == nil || *o.ArchiveCount > 0, "--history-store needs an archive node")
 	require(o.ReceiveInterval >= 0 && o.ReceiveInterval <= maxReceiveInterval, "receive interval %s must be 0 to %s", o.ReceiveInterval, maxReceiveInterval)
 	require(o.MinReady >= 0 && o.MinReady <= 1, "min-ready %g must be above 0 and at most 1", o.MinReady)
 	require(len(o.SiteRoundTrips) == 0 || !slices.ContainsFunc(o.HostAddresses, mayBeRemote),

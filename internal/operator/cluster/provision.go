@@ -107,7 +107,8 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 			return host.NodeSpec{Name: entry.Name, Site: entry.Site, Release: entry.FirstRelease, Archive: entry.Archive, GenesisID: entry.GenesisID}
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
-			Nodes: specs, Settings: encodedSettings, RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
+			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores,
+			RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
 			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
 		})
 	})

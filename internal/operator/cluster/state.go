@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -51,12 +52,13 @@ func (e nodeEntry) isOrphaned(environment process.Environment) bool {
 type settings struct {
 	Sites []string `json:"sites"`
 	// SiteRoundTripsMs holds the emulated round trips, in the order of listSitePairs.
-	SiteRoundTripsMs  []float64 `json:"site_round_trips_ms,omitempty"`
-	RetentionBytes    int64     `json:"retention_bytes,omitempty"`
-	ReceiveIntervalMs float64   `json:"receive_interval_ms,omitempty"`
-	ArchiveCount      int       `json:"archive_count"`
-	FirstRelease      string    `json:"first_release"`
-	NextNodeIndex     int       `json:"next_node_index"`
+	SiteRoundTripsMs  []float64           `json:"site_round_trips_ms,omitempty"`
+	RetentionBytes    int64               `json:"retention_bytes,omitempty"`
+	HistoryStores     history.StoreConfig `json:"history_stores,omitzero"`
+	ReceiveIntervalMs float64             `json:"receive_interval_ms,omitempty"`
+	ArchiveCount      int                 `json:"archive_count"`
+	FirstRelease      string              `json:"first_release"`
+	NextNodeIndex     int                 `json:"next_node_index"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 	// RecreatedInstances has the instances before and after each creation of a node on a host without its

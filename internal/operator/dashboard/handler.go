@@ -10,9 +10,11 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/webassets"
@@ -50,6 +52,7 @@ func (d *Dashboard) newHandler() http.Handler {
 	})
 	mux.HandleFunc("GET /api/node", d.serveNode)
 	mux.HandleFunc("GET /api/transfer", d.serveTransfer)
+	mux.HandleFunc("GET /api/account", d.serveAccount)
 	mux.HandleFunc("GET /prometheus-targets", func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, d.latest.Load().report.ListPrometheusTargets())
 	})
@@ -70,7 +73,7 @@ func (d *Dashboard) newHandler() http.Handler {
 }
 
 // queryParameters has the only query parameter of each JSON endpoint, or "" for none.
-var queryParameters = map[string]string{"/api/overview": "", "/api/node": "name", "/api/transfer": "query", "/prometheus-targets": ""}
+var queryParameters = map[string]string{"/api/overview": "", "/api/node": "name", "/api/transfer": "query", "/api/account": "query", "/prometheus-targets": ""}
 
 // checkQuery refuses a query of which a JSON endpoint would ignore a part.
 func checkQuery(target *url.URL) error {
@@ -126,10 +129,37 @@ func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	d.runLookup(writer, func() {
+		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), latest.report.Nodes, latest.genesisHash, query))
+	})
+}
+
+// serveAccount takes the query INDEX or INDEX@CURSOR.
+func (d *Dashboard) serveAccount(writer http.ResponseWriter, request *http.Request) {
+	indexText, after, _ := strings.Cut(request.URL.Query().Get("query"), "@")
+	index, err := strconv.ParseUint(indexText, 10, 32)
+	if err != nil {
+		http.Error(writer, fmt.Sprintf("%.40q is not the index of an account", indexText), http.StatusBadRequest)
+		return
+	}
+	d.runLookup(writer, func() {
+		latest := d.latest.Load()
+		if report, err := ledgerclient.LookUpAccount(request.Context(), latest.report.Nodes, latest.genesisHash, uint32(index), after); client.HasCode(err, client.CodeUnknownAccount) {
+			http.Error(writer, fmt.Sprintf("account %d does not exist", index), http.StatusNotFound)
+		} else if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			writeJSON(writer, report)
+		}
+	})
+}
+
+// runLookup calls lookUp, unless maxConcurrentLookups are in progress.
+func (d *Dashboard) runLookup(writer http.ResponseWriter, lookUp func()) {
 	select {
 	case d.lookupSlots <- struct{}{}:
 		defer func() { <-d.lookupSlots }()
-		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), latest.report.Nodes, latest.genesisHash, query))
+		lookUp()
 	default:
 		http.Error(writer, fmt.Sprintf("%d look-ups are in progress; try again", maxConcurrentLookups), http.StatusTooManyRequests)
 	}

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/preload"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -41,8 +43,12 @@ func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions clus
 	}, nil)
 }
 
-// bytesPerTransfer is a transfer, its outcome and its share of the index, rounded up.
-const bytesPerTransfer = 98
+const (
+	// bytesPerTransfer is a transfer, its outcome and its share of the indexes, rounded up.
+	bytesPerTransfer = 106
+	// tieredBytesPerTransfer is what stays on the disk of a transfer in the history stores.
+	tieredBytesPerTransfer = 10
+)
 
 type stageRequest struct {
 	SourceName string  `json:"source_name"`
@@ -55,7 +61,15 @@ var stageTask = host.InputTask[stageRequest, preload.Staged]{Name: "generate-sta
 func ListTasks() []host.AnyTask { return []host.AnyTask{stageTask} }
 
 func stageChain(ctx context.Context, local *host.Local, request stageRequest, transfers io.Reader) (preload.Staged, error) {
-	return preload.Stage(ctx, local, request.SourceName, request.Options.TransferCount*bytesPerTransfer, func(staged *store.Store, genesis *chain.Genesis) error {
+	config, err := local.ReadNodeConfig(request.SourceName)
+	if err != nil {
+		return preload.Staged{}, err
+	}
+	neededBytes := request.Options.TransferCount * bytesPerTransfer
+	if (history.StoreConfig{URLs: config.HistoryStores, IsDurable: config.DurableStore}).DropsSegments() {
+		neededBytes = min(neededBytes, request.Options.TransferCount*tieredBytesPerTransfer+cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes)+maxExcessBytes)
+	}
+	return preload.Stage(ctx, local, request.SourceName, neededBytes, func(staged *store.Store, genesis *chain.Genesis) error {
 		accounts, err := local.ReadAccounts(genesis)
 		if err != nil {
 			return err

@@ -88,6 +88,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	}
 	config := nodeconfig.Config{
 		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash,
+		HistoryStores: request.HistoryStores.URLs, DurableStore: request.HistoryStores.IsDurable,
 		RetentionBytes: request.RetentionBytes, ReceiveIntervalMs: request.ReceiveIntervalMs,
 		EmulatedRoundTripMs: request.EmulatedRoundTripMs[spec.Site],
 	}

@@ -31,6 +31,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -95,9 +96,10 @@ type CreateRequest struct {
 	Nodes    []NodeSpec      `json:"nodes"`
 	Settings json.RawMessage `json:"settings"`
 	// AdvertiseHost is the name by which the caller reaches the host. Options.AdvertiseHost overrides it.
-	AdvertiseHost     string  `json:"advertise_host,omitempty"`
-	RetentionBytes    int64   `json:"retention_bytes,omitempty"`
-	ReceiveIntervalMs float64 `json:"receive_interval_ms,omitempty"`
+	AdvertiseHost     string              `json:"advertise_host,omitempty"`
+	RetentionBytes    int64               `json:"retention_bytes,omitempty"`
+	HistoryStores     history.StoreConfig `json:"history_stores,omitzero"`
+	ReceiveIntervalMs float64             `json:"receive_interval_ms,omitempty"`
 	// EmulatedRoundTripMs is indexed by two sites.
 	EmulatedRoundTripMs map[string]map[string]float64 `json:"emulated_round_trip_ms,omitempty"`
 	// SnapshotHash names a SnapshotFile from which the nodes start.

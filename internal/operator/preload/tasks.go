@@ -75,7 +75,7 @@ func Stage(ctx context.Context, local *host.Local, sourceName string, neededByte
 		case err != nil:
 			return err
 		case !response.IsResumed:
-			if err := writeStaging(local, neededBytes, write); err != nil {
+			if err := writeStaging(local, sourceName, neededBytes, write); err != nil {
 				return errors.Join(err, statefile.RemoveTree(local.Environment.Files, staging))
 			}
 		case !statefile.Exists(staging):
@@ -87,10 +87,11 @@ func Stage(ctx context.Context, local *host.Local, sourceName string, neededByte
 	return response, err
 }
 
-func writeStaging(local *host.Local, neededBytes int64, write WriteFunc) error {
+func writeStaging(local *host.Local, sourceName string, neededBytes int64, write WriteFunc) error {
 	staging := getStagingPath(local)
 	genesis, err := local.ReadGenesis()
-	if err := errors.Join(err, statefile.RemoveTree(local.Environment.Files, staging)); err != nil {
+	config, configErr := local.ReadNodeConfig(sourceName)
+	if err := errors.Join(err, configErr, statefile.RemoveTree(local.Environment.Files, staging)); err != nil {
 		return err
 	}
 	freeBytes, err := local.Environment.Files.GetFreeBytes(filepath.Dir(staging))
@@ -100,7 +101,11 @@ func writeStaging(local *host.Local, neededBytes int64, write WriteFunc) error {
 	if neededBytes > freeBytes {
 		return fmt.Errorf("the chain needs about %d MiB, and %s has %d MiB free", neededBytes>>20, filepath.Dir(staging), freeBytes>>20)
 	}
-	return store.Use(staging, store.Options{Files: local.Environment.Files, Archive: true}, func(staged *store.Store) error { return write(staged, genesis) })
+	options := store.Options{
+		Files: local.Environment.Files, Archive: true, RetentionBytes: config.RetentionBytes,
+		Stores: history.StoreConfig{URLs: config.HistoryStores, IsDurable: config.DurableStore}, IsStaged: true,
+	}
+	return store.Use(staging, options, func(staged *store.Store) error { return write(staged, genesis) })
 }
 
 // shareStagedHead writes the staged snapshot to a shared file, which other hosts can copy.

@@ -32,12 +32,13 @@ func (c *blockCache) findPayload(source *segment, ordinal int) (payload []byte, 
 	return payload, false
 }
 
-// readPayload is source.appendPayload through the cache. A stored block never changes within its segment.
-func (c *blockCache) readPayload(source *segment, ordinal int) ([]byte, error) {
+// readCachedPayload is appendBlockPayload through the lookupCache. A stored block never changes within its segment.
+func (h *History) readCachedPayload(source *segment, ordinal int) ([]byte, error) {
+	c := &h.lookupCache
 	if payload, found := c.findPayload(source, ordinal); found {
 		return payload, nil
 	}
-	payload, err := source.appendPayload(nil, ordinal)
+	payload, err := h.appendBlockPayload(nil, source, ordinal, 0)
 	if err == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -29,14 +29,14 @@ var (
 
 func (c *blockCache) GetNextIndex() int { return c.nextIndex }
 
-func (h *History) GetLookupCache() *blockCache              { return &h.lookupCache }
-func (h *History) GetSegments() *atomic.Pointer[[]*segment] { return &h.segments }
-func (h *History) GetMaintenanceMutex() *sync.Mutex         { return &h.maintenanceMutex }
-func (h *History) SumSizesAbove(height uint64) int64        { return h.sumSizesAbove(height) }
-func (h *History) ListSegments() []*segment                 { return h.listSegments() }
-func (h *History) FindSegment(height uint64) *segment       { return h.findSegment(height) }
-func (h *History) CountUnsealed() int                       { return h.countUnsealed() }
-func (h *History) ReplaceSegment(removed *segment) error    { return h.replaceSegment(removed) }
+func (h *History) GetLookupCache() *blockCache                   { return &h.lookupCache }
+func (h *History) GetLocalSegments() *atomic.Pointer[[]*segment] { return &h.localSegments }
+func (h *History) GetMaintenanceMutex() *sync.Mutex              { return &h.maintenanceMutex }
+func (h *History) SumSizesAbove(height uint64) int64             { return h.sumSizesAbove(height) }
+func (h *History) ListSegments() []*segment                      { return h.listSegments() }
+func (h *History) FindSegment(height uint64) *segment            { return h.findSegment(height) }
+func (h *History) CountUnsealed() int                            { return h.countUnsealed() }
+func (h *History) ReplaceSegment(removed *segment) error         { return h.replaceSegment(removed) }
 
 func (h *History) StoreBlock(block chain.ExecutedBlock, order direction, unsealedLimit int) error {
 	return h.storeBlock(block, order, unsealedLimit)

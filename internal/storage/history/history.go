@@ -31,6 +31,10 @@ import (
 type History struct {
 	lookupCache    blockCache
 	lists          idLists
+	indexing       indexState
+	stores         storeSet
+	storeCache     storeCache
+	tiering        tieringState
 	accumulator    atomic.Pointer[ancestry.Accumulator]
 	generation     atomic.Uint32
 	files          vfs.FileSystem
@@ -40,6 +44,7 @@ type History struct {
 	retentionBytes int64
 	segmentBytes   int64
 	isArchive      atomic.Bool
+	isStaged       bool
 	// prunedHeight is the greatest height pruned since Open, or below Options.MinBackfillHeight.
 	// Backfill stops above it.
 	prunedHeight atomic.Uint64
@@ -54,7 +59,8 @@ type History struct {
 	confirmed      atomic.Pointer[[]interval.Range]
 
 	// segments is sorted by height. Writers replace the slice, so readers take no lock.
-	segments atomic.Pointer[[]*segment]
+	// localSegments and stubs divide it by isStub.
+	segments, localSegments, stubs atomic.Pointer[[]*segment]
 
 	// writeMutex guards changes of segments, appends, and the fields below.
 	writeMutex sync.Mutex
@@ -80,15 +86,21 @@ type History struct {
 
 func (h *History) listSegments() []*segment { return *h.segments.Load() }
 
-// findSegment returns the segment that holds a proven block at height, or nil.
+// findSegment returns the segment that holds a proven block at height, or nil. It prefers one that is no stub.
 func (h *History) findSegment(height uint64) *segment {
-	segments := h.listSegments()
+	if local := searchSegments(*h.localSegments.Load(), height); local != nil {
+		return local
+	}
+	return searchSegments(*h.stubs.Load(), height)
+}
+
+func searchSegments(segments []*segment, height uint64) *segment {
 	index := sort.Search(len(segments), func(i int) bool { return segments[i].getRange().Last >= height })
-	if index < len(segments) && segments[index].getProvenRange().Contains(height) {
+	if index < len(segments) && segments[index].getServedRange().Contains(height) {
 		return segments[index]
 	}
 	// Segments that were copied from another directory may overlap, and the search can then miss.
-	if index = slices.IndexFunc(segments, func(s *segment) bool { return s.getProvenRange().Contains(height) }); index >= 0 {
+	if index = slices.IndexFunc(segments, func(s *segment) bool { return s.getServedRange().Contains(height) }); index >= 0 {
 		return segments[index]
 	}
 	return nil
@@ -98,10 +110,19 @@ func (h *History) findSegment(height uint64) *segment {
 func (h *History) HoldsHeight(height uint64) bool { return h.findSegment(height) != nil }
 
 // ListRanges returns the stored heights as maximal ranges, in ascending order.
-func (h *History) ListRanges() (ranges []interval.Range) {
-	for _, segment := range h.listSegments() {
-		if proven := segment.getProvenRange(); proven.First <= proven.Last {
-			ranges = append(ranges, proven)
+func (h *History) ListRanges() []interval.Range {
+	return mergeRanges(h.listSegments(), (*segment).getServedRange)
+}
+
+// mergeRanges returns the union of the results of getHeights, of which some may be empty.
+func mergeRanges(segments []*segment, getHeights func(*segment) interval.Range) (ranges []interval.Range) {
+	for _, segment := range segments {
+		if heights, last := getHeights(segment), len(ranges)-1; heights.Last < heights.First {
+			continue
+		} else if last >= 0 && ranges[last].Last+1 == heights.First {
+			ranges[last].Last = heights.Last
+		} else {
+			ranges = append(ranges, heights)
 		}
 	}
 	return interval.Merge(ranges)
@@ -127,7 +148,10 @@ func readAtHeight[T any](h *History, height uint64, read func(*segment, int) (T,
 	err = storage.ErrNotStored
 	if segment := h.findSegment(height); segment != nil {
 		value, err = read(segment, segment.getOrdinal(height))
-		err = h.classifyReadError(segment, err)
+		// A stub may have replaced the segment during the read.
+		if err = h.classifyReadError(segment, err); errors.Is(err, storage.ErrNotStored) && !segment.isStub() && h.IsOnlyInStores(height) {
+			return readAtHeight(h, height, read)
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("block at height %d: %w", height, err)
@@ -157,7 +181,7 @@ func (h *History) classifyReadError(segment *segment, err error) error {
 
 // ReadBlock returns the accepted block at height.
 func (h *History) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
-	return readAtHeight(h, height, (*segment).readBlock)
+	return readAtHeight(h, height, h.readWholeBlock)
 }
 
 // ReadHeader returns the header and the ID of the accepted block at height.
@@ -221,7 +245,7 @@ func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]b
 			if height != from && len(encoded)+segment.getPayloadSize(ordinal) > maxBytes {
 				return nil, errReplyFull
 			}
-			return segment.appendPayload(encoded, ordinal)
+			return h.appendBlockPayload(encoded, segment, ordinal, cmp.Compare(to, height))
 		})
 		if err != nil && height == from {
 			return nil, err
@@ -234,25 +258,60 @@ func (h *History) ReadEncoded(buffer []byte, from, to uint64, maxBytes int) ([]b
 	}
 }
 
-// FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no stored
-// block used it: the ledger knows whether any block did. It costs one 64-byte read for each
-// segment that is newer than the answer, and one block read unless that is cached.
+// FindNonceUse returns the transfer that used a nonce. ErrNotStored means only that no block of ListSearchableRanges
+// used it: the ledger knows whether any block did. It costs one 64-byte read for each segment that the index lacks,
+// one seek in the index, and one block read unless that is cached.
 func (h *History) FindNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
-	result := storage.ErrNotStored
-	for _, segment := range slices.Backward(h.listSegments()) {
-		if proven := segment.getProvenRange(); proven.Last < proven.First {
-			continue
+	return h.findNonceUse(key, true)
+}
+
+// findNonceUse returns ErrOnlyInStores for a block of a stub, unless readsStores.
+func (h *History) findNonceUse(key chain.NonceKey, readsStores bool) (chain.NonceUse, error) {
+	result, current := storage.ErrNotStored, h.getIndex()
+	var indexed []interval.Range
+	if current != nil {
+		indexed = current.ListRanges()
+	}
+	searchSegments := func(isIndexed bool) (use chain.NonceUse, isFound bool) {
+		for _, segment := range slices.Backward(*h.localSegments.Load()) {
+			if proven := segment.getProvenRange(); proven.Last < proven.First || containsRange(indexed, proven) != isIndexed {
+				continue
+			}
+			use, isFound, err := h.findUseInSegment(segment, key)
+			if isFound && segment.getProvenRange().Contains(use.Height) {
+				return use, true
+			}
+			// A segment that was pruned meanwhile must not replace the error of an unreadable one.
+			if err = h.classifyReadError(segment, err); err != nil && !errors.Is(err, storage.ErrNotStored) {
+				result = err
+			}
 		}
-		use, isFound, err := segment.findNonceUse(key, &h.lookupCache)
-		if isFound && segment.getProvenRange().Contains(use.Height) {
+		return chain.NonceUse{}, false
+	}
+	if use, isFound := searchSegments(false); isFound {
+		return use, nil
+	} else if current == nil {
+		return use, result
+	}
+	use, err := h.findIndexedUse(current, key, readsStores)
+	if errors.Is(err, storage.ErrNotStored) {
+		return use, result
+	} else if err != nil && current.GetFailure() != nil {
+		if use, isFound := searchSegments(true); isFound {
 			return use, nil
 		}
-		// A segment that was pruned meanwhile must not replace the error of an unreadable one.
-		if err = h.classifyReadError(segment, err); err != nil && !errors.Is(err, storage.ErrNotStored) {
-			result = err
+	}
+	return use, err
+}
+
+func (h *History) findUseInSegment(holder *segment, key chain.NonceKey) (use chain.NonceUse, isFound bool, err error) {
+	ordinals, err := holder.findOrdinals(key)
+	for _, ordinal := range ordinals {
+		if use, isFound, err := h.findUseInBlock(holder, ordinal, key); isFound || err != nil {
+			return use, isFound, err
 		}
 	}
-	return chain.NonceUse{}, result
+	return use, false, err
 }
 
 // Append stores a durably accepted block without a sync, since the log can replay it. A block
@@ -290,8 +349,13 @@ func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlo
 
 // ListBackfillRanges returns the gaps below the highest stored block, newest first, as far as the
 // retention limit has room for them. Each is filled from its Last height downwards.
+// An archive omits the heights that UpdateStores may adopt.
 func (h *History) ListBackfillRanges() (gaps []interval.Range) {
-	ranges := append([]interval.Range{{}}, h.ListRanges()...)
+	ranges := h.ListRanges()
+	if adoptable := h.tiering.adoptable.Load(); adoptable != nil && h.IsArchive() {
+		ranges = interval.Merge(ranges, *adoptable)
+	}
+	ranges = append([]interval.Range{{}}, ranges...)
 	for index := len(ranges) - 1; index > 0; index-- {
 		gap := interval.Range{First: ranges[index-1].Last + 1, Last: ranges[index].First - 1}
 		if !h.isArchive.Load() {
@@ -310,6 +374,9 @@ func (h *History) ListBackfillRanges() (gaps []interval.Range) {
 
 // getPruneLimit returns the greatest height that may be pruned, whatever the retention limit is.
 func (h *History) getPruneLimit() uint64 {
+	if h.isStaged {
+		return h.GetNewestRange().Last
+	}
 	return h.snapshots.FindCommittedHeight(h.GetNewestRange().Last)
 }
 
@@ -353,7 +420,9 @@ func (h *History) writeBlock(block chain.ExecutedBlock, order direction) (err er
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	h.buffer = appendExecuted(frame.Begin(h.buffer), block)
-	if holder := h.findSegment(block.Height); holder != nil {
+	if holder := h.findSegment(block.Height); holder != nil && holder.isStub() {
+		return h.checkBlockID(block.Height, block.ID) // The header commits to the outcomes.
+	} else if holder != nil {
 		if holder.hasFrame(holder.getOrdinal(block.Height), h.buffer) {
 			return nil
 		}
@@ -431,7 +500,7 @@ func (h *History) startSegment(block chain.ExecutedBlock, order direction) error
 
 // findSegmentByName returns the listed segment whose file has, or will have, the name of a new one, or nil.
 func (h *History) findSegmentByName(startHeight uint64, order direction) *segment {
-	for _, stored := range h.listSegments() {
+	for _, stored := range *h.localSegments.Load() {
 		if stored.startHeight == startHeight && stored.direction == order && stored.getSuffix() != damagedSuffix {
 			return stored
 		}
@@ -463,5 +532,8 @@ func (h *History) addSegment(added *segment) {
 
 func (h *History) storeSegments(segments []*segment) {
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.startHeight, b.startHeight) })
+	// A reader looks at the stubs last, and a block moves only to them.
+	h.stubs.Store(new(slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return !s.isStub() })))
+	h.localSegments.Store(new(slices.DeleteFunc(slices.Clone(segments), (*segment).isStub)))
 	h.segments.Store(&segments)
 }

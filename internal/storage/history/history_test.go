@@ -214,7 +214,7 @@ func TestPrunedSegmentDoesNotHideADamagedOne(t *testing.T) {
 		// The look-up has listed the segments, and then the oldest is pruned.
 		listed := blockHistory.ListSegments()
 		require.NoError(t, blockHistory.ReplaceSegment(listed[0]))
-		defer blockHistory.GetSegments().Store(blockHistory.GetSegments().Swap(&listed))
+		defer blockHistory.GetLocalSegments().Store(blockHistory.GetLocalSegments().Swap(&listed))
 		path := listed[1].GetPath()
 		storetest.WriteFile(t, files, path, nil)
 		_, err := blockHistory.FindNonceUse(chain.NonceKey{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path/filepath"
 
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -18,7 +19,18 @@ func ListIntactRanges(ctx context.Context, dataDirectory string) (ranges []inter
 	if err != nil {
 		return nil, err
 	}
+	stores, err := openStoreSet(vfs.OS{}, filepath.Join(dataDirectory, storage.HistoryDirectoryName), StoreConfig{})
+	if err != nil {
+		return nil, err
+	}
+	defer stores.cancel()
 	for _, stored := range segments {
+		if stored.getSuffix() == stubSuffix {
+			if stores.isStubIntact(ctx, stored) {
+				ranges = append(ranges, stored.getRange())
+			}
+			continue
+		}
 		data, err := stored.readCurrentFile()
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
@@ -32,7 +44,22 @@ func ListIntactRanges(ctx context.Context, dataDirectory string) (ranges []inter
 			}
 		}
 	}
-	return ranges, nil
+	return ranges, ctx.Err()
+}
+
+// isStubIntact verifies the file of stub, and reads its object from as many stores as the drop of a segment requires.
+func (s *storeSet) isStubIntact(ctx context.Context, stub *segment) bool {
+	return stub.useReadOnly(func() error {
+		for _, err := range stub.verifyChecksums {
+			if err != nil {
+				return err
+			}
+		}
+		if _, intactCount := s.readObject(ctx, s.sortByDelay(), stub.object.Key, s.requiredCopies); intactCount < s.requiredCopies {
+			return storage.ErrStoresUnavailable
+		}
+		return nil
+	}) == nil
 }
 
 // readCurrentFile reads the segment's file, which its node may have renamed. A deleted file is empty.

@@ -40,6 +40,8 @@ type Options struct {
 	RetentionBytes    int64
 	RequiresCopies    bool
 	MinBackfillHeight uint64
+	Stores            StoreConfig
+	IsStaged          bool
 }
 
 // Open loads the segments in directory, and starts their maintenance.
@@ -53,12 +55,18 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 	}
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)
-	h.segments.Store(new([]*segment))
+	h.storeSegments(nil)
+	h.indexing.directory = filepath.Join(filepath.Dir(directory), storage.IndexDirectoryName)
+	h.isStaged = options.IsStaged
+	h.storeCache = storeCache{files: h.files, directory: directory, capacityBytes: h.retentionBytes / 4}
+	if len(options.Stores.URLs) > 0 { // A backfill waits until the stores were listed.
+		h.tiering.adoptable.Store(&[]interval.Range{{First: 1, Last: interval.All.Last}})
+	}
 	h.unsynced.Store(new([]interval.Range))
 	if !options.RequiresCopies {
 		h.prunableRanges = []interval.Range{interval.All}
 	}
-	if err := h.load(); err != nil {
+	if err := h.load(options.Stores); err != nil {
 		return nil, errors.Join(err, h.closeFiles())
 	}
 	h.maintainer.Go(func() {
@@ -74,9 +82,15 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 	return h, nil
 }
 
-func (h *History) load() error {
+func (h *History) load(stores StoreConfig) (err error) {
 	if err := h.loadSegments(); err != nil {
 		return err
+	}
+	if h.stores, err = openStoreSet(h.files, h.directory, stores); err != nil {
+		return err
+	}
+	for _, store := range h.stores.members {
+		store.mayCreate = store.mayCreate || len(*h.stubs.Load()) == 0
 	}
 	if err := h.salvageSuperseded(); err != nil {
 		return err
@@ -99,10 +113,10 @@ func (h *History) salvageSuperseded() error {
 // loadSegments lists the intact segments, and then salvages the blocks that only damaged ones hold.
 func (h *History) loadSegments() error {
 	entries, err := h.files.ListFiles(h.directory)
-	var damaged []*segment
+	var damaged, stubs []*segment
 	for index := 0; err == nil && index < len(entries); index++ {
 		var loaded *segment
-		switch loaded, err = h.loadSegment(entries[index]); {
+		switch loaded, err = h.loadSegment(entries[index], &stubs); {
 		case loaded == nil:
 		case len(damaged) > 0 && damaged[len(damaged)-1].getPath() == loaded.formatPath(damagedSuffix):
 			// An interrupted salvage wrote this file, and is about to write it again.
@@ -111,6 +125,7 @@ func (h *History) loadSegments() error {
 			damaged = append(damaged, loaded)
 		}
 	}
+	h.storeSegments(slices.Concat(h.listSegments(), stubs))
 	for _, segment := range damaged {
 		if err == nil {
 			err = h.salvageSegment(segment, nil)
@@ -123,8 +138,8 @@ func (h *History) loadSegments() error {
 }
 
 // loadSegment lists the segment in a file, or returns it if it is damaged. It ignores other names, and
-// removes an empty segment.
-func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
+// removes an empty segment. It appends a stub to stubs instead, since listing thousands one by one is slow.
+func (h *History) loadSegment(entry vfs.Entry, stubs *[]*segment) (damaged *segment, err error) {
 	loaded := parseSegmentName(h.directory, entry.Name)
 	if loaded == nil {
 		return nil, nil
@@ -134,7 +149,7 @@ func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
 		return nil, err
 	}
 	switch suffix {
-	case sealedSuffix:
+	case sealedSuffix, stubSuffix:
 		err = loaded.loadSealed(entry.Size)
 	case openSuffix:
 		err = loaded.loadOpen(entry.Size, h.segmentBytes)
@@ -145,7 +160,10 @@ func (h *History) loadSegment(entry vfs.Entry) (damaged *segment, err error) {
 		loaded.damage.Store(damage)
 		return loaded, nil
 	}
-	if err == nil && len(loaded.offsets) > 1 {
+	if err == nil && loaded.isStub() {
+		*stubs = append(*stubs, loaded)
+		return nil, loaded.file.releaseDescriptor()
+	} else if err == nil && len(loaded.offsets) > 1 {
 		h.addSegment(loaded)
 		return nil, h.releaseOldDescriptors()
 	}
@@ -163,7 +181,7 @@ func (h *History) RequestMaintenance() {
 }
 
 func (h *History) countUnsealed() (count int) {
-	for _, segment := range h.listSegments() {
+	for _, segment := range *h.localSegments.Load() {
 		if !segment.isSealed() {
 			count++
 		}
@@ -201,7 +219,7 @@ func (h *History) maintainSegments() error {
 
 // releaseOldDescriptors closes the files of the sealed segments below the newest maxOpenSegments.
 func (h *History) releaseOldDescriptors() (err error) {
-	segments := h.listSegments()
+	segments := *h.localSegments.Load()
 	for _, segment := range segments[:max(0, len(segments)-maxOpenSegments)] {
 		if segment.isSealed() {
 			err = errors.Join(err, segment.file.releaseDescriptor())
@@ -253,7 +271,7 @@ func (h *History) syncHeights() error {
 
 // syncSegments syncs the unsealed segments, and seals the finished ones.
 func (h *History) syncSegments() (err error) {
-	for _, segment := range h.listSegments() {
+	for _, segment := range *h.localSegments.Load() {
 		if segment.isSealed() || segment.getSuffix() == damagedSuffix {
 			continue
 		}
@@ -302,7 +320,12 @@ func (h *History) Close() error {
 	return errors.Join(h.Sync(), h.closeFiles())
 }
 
-func (h *History) closeFiles() (err error) {
+func (h *History) closeFiles() error {
+	if h.stores.cancel != nil {
+		h.stores.cancel()
+	}
+	_ = h.closeIndex() // Each run was durable when it was added.
+	err := h.storeCache.closeFile()
 	for _, segment := range h.listSegments() {
 		err = errors.Join(err, segment.file.Close())
 	}

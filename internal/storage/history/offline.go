@@ -43,27 +43,55 @@ func ReadHead(dataDirectory string, maxHeight uint64) (height uint64, blockID ch
 	if err != nil || height == 0 {
 		return 0, chain.Hash{}, err
 	}
-	block, err := ReadStoredBlock(dataDirectory, height)
-	if err != nil {
+	if blockID, err = readStored(dataDirectory, height, (*segment).readID); err != nil {
 		return 0, chain.Hash{}, err
 	}
-	return height, block.ID, nil
+	return height, blockID, nil
 }
 
-func ReadStoredBlock(dataDirectory string, height uint64) (block chain.ExecutedBlock, err error) {
+// ReadStoredBlock returns a block at height in a node's history, which the caller must prove. It takes no lock and writes nothing.
+func ReadStoredBlock(dataDirectory string, height uint64) (chain.ExecutedBlock, error) {
+	return readStored(dataDirectory, height, func(stored *segment, ordinal int) (chain.ExecutedBlock, error) {
+		if !stored.isStub() {
+			return stored.readBlock(ordinal)
+		}
+		payload, err := stored.readFromRecordedStores(ordinal, ordinal)
+		if err != nil {
+			return chain.ExecutedBlock{}, err
+		}
+		return stored.decodeBlock(payload, ordinal, 0)
+	})
+}
+
+// readFromRecordedStores returns the blocks of a stub from one ordinal down to another, for DecodeBlocks.
+func (s *segment) readFromRecordedStores(firstOrdinal, lastOrdinal int) (encoded []byte, err error) {
+	stores, err := openStoreSet(vfs.OS{}, s.directory, StoreConfig{})
+	if err != nil {
+		return nil, err
+	}
+	defer stores.cancel()
+	blocks, err := stores.readBlocks(s, firstOrdinal, lastOrdinal)
+	for _, block := range slices.Backward(blocks) {
+		encoded = append(encoded, block.payload...)
+	}
+	return encoded, err
+}
+
+// readStored returns the first result of read for a segment with height.
+func readStored[T any](dataDirectory string, height uint64, read func(*segment, int) (T, error)) (value T, err error) {
 	segments, err := listSegmentFiles(dataDirectory)
 	for _, stored := range slices.Backward(segments) {
 		if stored.getMaxRange().Contains(height) && stored.useReadOnly(func() (err error) {
 			if len(stored.offsets) < 2 || !stored.getRange().Contains(height) {
 				return storage.ErrNotStored
 			}
-			block, err = stored.readBlock(stored.getOrdinal(height))
+			value, err = read(stored, stored.getOrdinal(height))
 			return err
 		}) == nil {
-			return block, nil
+			return value, nil
 		}
 	}
-	return chain.ExecutedBlock{}, errors.Join(fmt.Errorf("block at height %d: %w", height, storage.ErrNotStored), err)
+	return value, errors.Join(fmt.Errorf("block at height %d: %w", height, storage.ErrNotStored), err)
 }
 
 // listSegmentFiles returns the segments of a data directory's history, without opening them.
@@ -87,7 +115,7 @@ func parseSegmentName(directory, name string) *segment {
 	heightText, order, _ := strings.Cut(strings.TrimSuffix(name, suffix), ".")
 	parsed := &segment{directory: directory, direction: direction(order)}
 	parsed.startHeight, _ = strconv.ParseUint(heightText, 10, 64) // The comparison below rejects a bad number.
-	if filepath.Join(directory, name) != parsed.formatPath(suffix) || !slices.Contains([]string{openSuffix, sealedSuffix, damagedSuffix}, suffix) ||
+	if filepath.Join(directory, name) != parsed.formatPath(suffix) || !slices.Contains([]string{openSuffix, sealedSuffix, damagedSuffix, stubSuffix}, suffix) ||
 		parsed.direction != ascending && parsed.direction != descending {
 		return nil
 	}
@@ -115,11 +143,16 @@ func (s *segment) useReadOnly(use func() error) error {
 	return use()
 }
 
+// hasTable reports whether the name is that of a sealed file or of a stub.
+func (s *segment) hasTable() bool {
+	return s.getSuffix() == sealedSuffix || s.getSuffix() == stubSuffix
+}
+
 func (s *segment) loadOffsets() error {
 	size, err := s.file.GetSize()
 	if err != nil {
 		return err
-	} else if s.getSuffix() == sealedSuffix {
+	} else if s.hasTable() {
 		return s.loadSealed(size)
 	}
 	data, err := storage.ReadRange(s.file, s.getPath(), 0, size)

@@ -44,6 +44,12 @@ func (s *segment) readHighestRun(heights interval.Range, minHeight uint64, maxBy
 		return nil, 0
 	}
 	stored := s.getRange()
+	if first, last := max(stored.First, heights.First), min(stored.Last, heights.Last); s.isStub() {
+		if first <= last && last > minHeight {
+			encoded, _ = s.readFromRecordedStores(s.getOrdinal(first), s.getOrdinal(last))
+		}
+		return encoded, last
+	}
 	for height := min(stored.Last, heights.Last); height >= max(stored.First, heights.First, 1) && len(encoded) < maxBytes && max(height, runHeight) > minHeight; height-- {
 		if extended, err := s.appendPayload(encoded, s.getOrdinal(height)); err == nil {
 			encoded, runHeight = extended, max(runHeight, height)

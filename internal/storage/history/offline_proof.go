@@ -32,7 +32,7 @@ func NewReader(dataDirectory string) (*Reader, error) {
 		if err != nil && !storage.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		if len(stored.offsets) > 1 && (err == nil || stored.getSuffix() != sealedSuffix) {
+		if len(stored.offsets) > 1 && (err == nil || !stored.hasTable()) {
 			stored.file = &segmentHandle{files: vfs.OS{}, getPath: stored.getPath}
 			segments = append(segments, stored)
 		}

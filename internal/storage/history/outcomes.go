@@ -155,12 +155,20 @@ func (h *History) ReadCheckedBlock(height uint64) (chain.ExecutedBlock, error) {
 	return block, err
 }
 
-// FindCheckedNonceUse is FindNonceUse, and returns ErrUnchecked for a use in an unchecked block. A wrong
-// outcome can also hide a use, so ErrNotStored holds only for ListCheckedRanges. It is ErrUnchecked
-// until the first ConfirmOutcomes.
+// FindCheckedNonceUse is FindNonceUse, and returns ErrUnchecked for a use in an unchecked block. It is ErrUnchecked
+// instead of ErrNotStored until the first ConfirmOutcomes, since a wrong outcome can also hide a use.
 func (h *History) FindCheckedNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
+	return h.findCheckedNonceUse(key, true)
+}
+
+// FindLocalNonceUse is FindCheckedNonceUse, but returns ErrOnlyInStores instead of waiting for a history store.
+func (h *History) FindLocalNonceUse(key chain.NonceKey) (chain.NonceUse, error) {
+	return h.findCheckedNonceUse(key, false)
+}
+
+func (h *History) findCheckedNonceUse(key chain.NonceKey, readsStores bool) (chain.NonceUse, error) {
 	confirmed := *h.confirmed.Load()
-	use, err := h.FindNonceUse(key)
+	use, err := h.findNonceUse(key, readsStores)
 	if err == nil {
 		err = h.VerifyLinks(use.Height)
 	}

@@ -52,7 +52,7 @@ func (h *History) GetGeneration() uint32 { return h.generation.Load() }
 
 // ListWithheldRanges returns the heights at which only a block without a proof is stored, in ascending order.
 func (h *History) ListWithheldRanges() []interval.Range {
-	return interval.Subtract(h.listStoredRanges(), h.ListRanges())
+	return interval.Subtract(h.listStoredRanges(), mergeRanges(h.listSegments(), (*segment).getProvenRange))
 }
 
 // GetStoredHeight returns the height of the highest block in the files, proven or not.
@@ -63,11 +63,8 @@ func (h *History) GetStoredHeight() (height uint64) {
 	return height
 }
 
-func (h *History) listStoredRanges() (ranges []interval.Range) {
-	for _, stored := range h.listSegments() {
-		ranges = append(ranges, stored.getRange())
-	}
-	return interval.Merge(ranges)
+func (h *History) listStoredRanges() []interval.Range {
+	return mergeRanges(h.listSegments(), (*segment).getRange)
 }
 
 // ProveWithheld decides the withheld blocks anew, as after StoreIDList.
@@ -267,7 +264,9 @@ func (h *History) quarantineSegment(stored *segment) error {
 	}
 	var err error
 	reason := &storage.DamageError{Path: stored.getPath(), Reason: fmt.Sprintf("blocks %d to %d belong to another chain than the node's head", refuted.First, refuted.Last)}
-	if refuted.First > stored.getRange().First {
+	if refuted.First > stored.getRange().First && stored.isStub() {
+		err = h.truncateStub(stored, refuted.First-1)
+	} else if refuted.First > stored.getRange().First {
 		stored.damage.Store(reason)
 		err = h.salvageSegment(stored, nil)
 	} else if err = h.quarantine.RenameFile(reason); err == nil {

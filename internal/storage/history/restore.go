@@ -89,7 +89,12 @@ func (h *History) QuarantineFrom(height uint64) error {
 	defer h.maintenanceMutex.Unlock()
 	for _, segment := range slices.Backward(h.listSegments()) {
 		if segment.getRange().Last < height {
-			break
+			continue
+		} else if segment.isStub() && segment.startHeight < height {
+			if err := h.truncateStub(segment, height-1); err != nil {
+				return err
+			}
+			continue
 		}
 		path := segment.getPath()
 		if err := h.quarantine.MoveFiles(&storage.DamageError{Path: path, Offset: 0, Reason: fmt.Sprintf("a recovery dropped the blocks from height %d on", height)}, path); err != nil {

@@ -23,6 +23,9 @@ func (h *History) salvageDamaged() (err error) {
 // salvageSegment copies the intact blocks of damaged to new segments, one for each run of heights, and
 // then quarantines it. Its name ends in damagedSuffix meanwhile, so Open finishes an interrupted call.
 func (h *History) salvageSegment(damaged *segment, corrections Corrections) error {
+	if damaged.getSuffix() == stubSuffix {
+		return h.quarantineStub(damaged)
+	}
 	h.writeMutex.Lock()
 	damaged.isFinished.Store(true)
 	h.writeMutex.Unlock()
@@ -57,7 +60,7 @@ func (h *History) salvageSegment(damaged *segment, corrections Corrections) erro
 // copyIntactBlocks durably writes the blocks in data, the contents of damaged, that are not refuted and that
 // no other segment holds, with corrections applied. It returns the new segments, which are not listed yet, also with an error.
 func (h *History) copyIntactBlocks(damaged *segment, data []byte, corrections Corrections) (runs []*segment, err error) {
-	segments := h.listSegments()
+	segments := *h.localSegments.Load()
 	withheldFrom, refutedFrom := damaged.withheldFrom.Load(), damaged.refutedFrom.Load()
 	isHeldElsewhere := func(block chain.ExecutedBlock) bool {
 		return slices.ContainsFunc(segments, func(holder *segment) bool {

@@ -24,6 +24,7 @@ const (
 	openSuffix    = ".open"
 	sealedSuffix  = ".sealed"
 	damagedSuffix = ".damaged"
+	stubSuffix    = ".stub"
 )
 
 // direction is the order of heights within a segment. Backfill writes descending segments.
@@ -51,6 +52,8 @@ type segment struct {
 	file        *segmentHandle
 	// capacityBytes is the length that the index was sized for.
 	capacityBytes int64
+	// object is nil unless the segment is a stub.
+	object *stubObject
 
 	isFinished atomic.Bool
 	// hasUnverifiedLinks is set from loadSealed until verifyLinks.
@@ -107,8 +110,10 @@ func (s *segment) initializeIndex(capacityBytes int64) {
 
 // getExtent returns the number of blocks and the length of their frames.
 func (s *segment) getExtent() (blockCount int, length int64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	if !s.isStub() { // An archive has thousands of stubs, which never change.
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+	}
 	return len(s.offsets) - 1, int64(s.offsets[len(s.offsets)-1])
 }
 
@@ -176,12 +181,16 @@ func (s *segment) locateFrame(ordinal int) (at frame.Position, size int) {
 	return frame.Position{FileNumber: s.startHeight, Offset: int64(s.offsets[ordinal])}, int(s.offsets[ordinal+1] - s.offsets[ordinal])
 }
 
+// getPayloadSize returns the size of a result of appendBlockPayload.
 func (s *segment) getPayloadSize(ordinal int) int {
+	if s.isStub() {
+		return int(s.object.bounds[ordinal] - s.object.bounds[ordinal+1])
+	}
 	_, size := s.locateFrame(ordinal)
 	return size - frame.HeaderSize
 }
 
-// appendPayload appends the checksummed encoding of the block with this ordinal.
+// appendPayload appends the checksummed encoding of the block with this ordinal. That of a stub ends after the header.
 func (s *segment) appendPayload(buffer []byte, ordinal int) ([]byte, error) {
 	at, size := s.locateFrame(ordinal)
 	buffer = slices.Grow(buffer, size)
@@ -240,27 +249,11 @@ func (s *segment) checkLink(previous, block *chain.Block, offset int64) error {
 	return &storage.DamageError{Path: s.getPath(), Offset: offset, Reason: fmt.Sprintf("blocks %d and %d belong to different chains", previous.Height, block.Height)}
 }
 
-func (s *segment) findNonceUse(key chain.NonceKey, cache *blockCache) (use chain.NonceUse, isFound bool, err error) {
+// findOrdinals returns the blocks that may have used key.
+func (s *segment) findOrdinals(key chain.NonceKey) ([]int, error) {
 	s.mutex.RLock()
-	ordinals, err := s.index.findOrdinals(key, s.readBucket)
-	s.mutex.RUnlock()
-	for _, ordinal := range ordinals {
-		payload, err := cache.readPayload(s, ordinal)
-		if err != nil {
-			return chain.NonceUse{}, false, err
-		}
-		reader := wire.NewReader(payload)
-		encodedBlock := reader.ReadBytes(reader.ReadCount(1))
-		use, isFound, err := chain.FindEncodedNonceUse(encodedBlock, reader.ReadBytes(reader.ReadCount(1)), key)
-		if err := errors.Join(err, reader.Finish()); err != nil {
-			at, _ := s.locateFrame(ordinal)
-			return chain.NonceUse{}, false, &storage.DamageError{Path: s.getPath(), Offset: at.Offset, Reason: err.Error()}
-		}
-		if isFound {
-			return use, true, nil
-		}
-	}
-	return chain.NonceUse{}, false, err
+	defer s.mutex.RUnlock()
+	return s.index.findOrdinals(key, s.readBucket)
 }
 
 // readBucket returns one bucket of the index. The caller holds the mutex.

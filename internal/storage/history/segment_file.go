@@ -28,16 +28,21 @@ func (s *segment) syncBlocks() error {
 	return nil
 }
 
-// seal appends the table and the index to a finished segment, and renames the file. The table is
-// seed(8) bucketCount(4) offsetCount(4) and the offsets. After a failure seal can be repeated.
-func (s *segment) seal(files vfs.FileSystem) error {
-	_, length := s.getExtent()
+// beginTable returns an unfinished frame with seed(8) bucketCount(4) offsetCount(4) and the offsets.
+func (s *segment) beginTable() []byte {
 	table := binary.BigEndian.AppendUint64(frame.Begin(nil), s.index.seed)
 	table = binary.BigEndian.AppendUint32(table, s.index.bucketCount)
 	table = binary.BigEndian.AppendUint32(table, uint32(len(s.offsets)))
 	for _, offset := range s.offsets {
 		table = binary.BigEndian.AppendUint32(table, offset)
 	}
+	return table
+}
+
+// seal appends the table and the index to a finished segment, and renames the file. After a failure it can be repeated.
+func (s *segment) seal(files vfs.FileSystem) error {
+	_, length := s.getExtent()
+	table := s.beginTable()
 	frame.Finish(table, frame.Table, frame.Position{FileNumber: s.startHeight, Offset: length}, s.syncedLength.Load())
 	s.index.fillChecksums()
 	trailer := binary.BigEndian.AppendUint64(nil, uint64(length))
@@ -54,10 +59,10 @@ func (s *segment) seal(files vfs.FileSystem) error {
 	return nil
 }
 
-// loadSealed reads the table of a sealed file of size bytes.
+// loadSealed reads the table of a sealed file or a stub of size bytes.
 func (s *segment) loadSealed(size int64) error {
 	s.hasUnverifiedLinks.Store(true)
-	path, trailerOffset := s.formatPath(sealedSuffix), max(size-trailerSize, 0)
+	path, trailerOffset := s.getPath(), max(size-trailerSize, 0)
 	trailer, err := storage.ReadRange(s.file, path, trailerOffset, trailerSize)
 	if err != nil {
 		return err
@@ -75,6 +80,9 @@ func (s *segment) loadSealed(size int64) error {
 	s.offsets = make([]uint32, reader.ReadCount(4))
 	for index := range s.offsets {
 		s.offsets[index] = reader.ReadUint32()
+	}
+	if s.getSuffix() == stubSuffix {
+		s.object = readStubObject(&reader, len(s.offsets))
 	}
 	s.indexOffset = length + frame.HeaderSize + int64(len(table))
 	if len(s.offsets) < 2 || !slices.IsSorted(s.offsets) || int64(s.offsets[len(s.offsets)-1]) != length ||

@@ -4,7 +4,7 @@
 // Blocks are added in runs of consecutive heights. Each run becomes one sorted table, which Pebble ingests
 // atomically and without a log. A number in a key is its length and its big-endian bytes, so keys sort by it.
 //
-//	0                           the coverage: first(8) last(8) lastID(32) for each range of heights
+//	0                           the coverage: first(8) last(8) lastID(32) epoch(4) for each range of heights
 //	account(4) 1 lastHeight     the heights of one run with a transfer from or to the account, as differences from the last
 //	account(4) 2 lastNonce      consecutive nonces that one run used, last first: a height's difference and a count for each group
 //
@@ -30,6 +30,7 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -54,10 +55,10 @@ var (
 	errClosed   = errors.New("the index is closed")
 )
 
-// Coverage is a range of indexed heights. Its blocks are the ancestors of LastID.
+// Coverage is a range of indexed heights. Head is its last block, and the others are its ancestors.
 type Coverage struct {
 	interval.Range
-	LastID chain.Hash
+	Head ancestry.Head
 }
 
 // Index is an open database. Its methods are safe for concurrent use, but only one call of AddRun may run at a time.
@@ -175,7 +176,8 @@ func (x *Index) loadCoverage() error {
 	}
 	reader := wire.NewReader(value)
 	for range reader.ReadCount(16 + len(chain.Hash{})) {
-		coverage = append(coverage, Coverage{interval.Range{First: reader.ReadUint64(), Last: reader.ReadUint64()}, reader.ReadHash()})
+		heights := interval.Range{First: reader.ReadUint64(), Last: reader.ReadUint64()}
+		coverage = append(coverage, Coverage{heights, ancestry.Head{Height: heights.Last, BlockID: reader.ReadHash(), Epoch: reader.ReadUint32()}})
 	}
 	return errors.Join(reader.Finish(), closer.Close())
 }
@@ -224,7 +226,7 @@ func (x *Index) AddRun(run *Run) error {
 func addCoverage(coverage []Coverage, added Coverage) (merged []Coverage) {
 	for _, next := range slices.SortedFunc(slices.Values(append(slices.Clone(coverage), added)), func(a, b Coverage) int { return cmp.Compare(a.First, b.First) }) {
 		if last := len(merged) - 1; last >= 0 && merged[last].Last+1 == next.First {
-			merged[last].Last, merged[last].LastID = next.Last, next.LastID
+			merged[last].Last, merged[last].Head = next.Last, next.Head
 		} else {
 			merged = append(merged, next)
 		}
@@ -240,7 +242,8 @@ func (x *Index) writeTable(path string, coverage []Coverage, run *Run) error {
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.database.TableFormat()))
 	value := binary.BigEndian.AppendUint32(nil, uint32(len(coverage)))
 	for _, covered := range coverage {
-		value = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, covered.First), covered.Last), covered.LastID[:]...)
+		value = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, covered.First), covered.Last), covered.Head.BlockID[:]...)
+		value = binary.BigEndian.AppendUint32(value, covered.Head.Epoch)
 	}
 	if err = writer.Set(coverageKey, value); err == nil {
 		err = run.writeEntries(writer.Set)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -38,7 +39,7 @@ func buildModel(random *rand.Rand, runCount int) model {
 		run := new(Run)
 		for range 1 + random.IntN(300) {
 			height++
-			run.BeginBlock(height, chain.Hash{byte(height)})
+			run.BeginBlock(ancestry.Head{Height: height, BlockID: chain.Hash{byte(height)}, Epoch: 7})
 			for range random.IntN(12) {
 				payment, outcome := chain.Payment{From: drawAccount(), To: drawAccount()}, chain.NonceUsed
 				if payment.Nonce = nextNonces[payment.From]; payment.From != 0 {
@@ -106,7 +107,7 @@ func TestIndexAgreesWithMapsInAnyOrderOfRuns(t *testing.T) {
 			x, err := Open(files, testDirectory)
 			require.NoError(t, err)
 			last := m.runs[len(m.runs)-1].heights
-			require.Equal(t, []Coverage{{interval.Range{First: 1, Last: last.Last}, last.LastID}}, x.ListCoverage())
+			require.Equal(t, []Coverage{{interval.Range{First: 1, Last: last.Last}, last.Head}}, x.ListCoverage())
 			require.NoError(t, x.Close())
 			require.NoError(t, Delete(files, testDirectory))
 			entries, _ := files.ListFiles(testDirectory)
@@ -171,7 +172,7 @@ func BenchmarkIndex(b *testing.B) {
 			var run Run
 			var keys []chain.NonceKey
 			for height := 1; height <= *benchmarkTransfers/blockTransfers; height++ {
-				run.BeginBlock(uint64(height), chain.Hash{})
+				run.BeginBlock(ancestry.Head{Height: uint64(height)})
 				for index := range blockTransfers {
 					payment := chain.Payment{From: drawAccount(), To: drawAccount()}
 					payment.Nonce = uint64(nextNonces[payment.From])

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 )
 
 const (
@@ -32,8 +33,8 @@ func (r *Run) Reset() {
 }
 
 // BeginBlock adds the next block, which may be the first of at most MaxRunBlocks.
-func (r *Run) BeginBlock(height uint64, id chain.Hash) {
-	r.heights.First, r.heights.Last, r.heights.LastID = cmp.Or(r.heights.First, height), height, id
+func (r *Run) BeginBlock(block ancestry.Head) {
+	r.heights.First, r.heights.Last, r.heights.Head = cmp.Or(r.heights.First, block.Height), block.Height, block
 }
 
 // AddTransfer adds a transfer of the last block.

@@ -1,18 +1,23 @@
 // Package objectstore keeps immutable objects in a directory or an S3 bucket.
 //
-// The key of an object ends in the SHA-256 hash of its contents, and every read checks it. So two writers
+// The key of an object ends in the SHA-256 hash of its contents, and Read checks it. So two writers
 // of one key write the same bytes, and damage is never returned as data. A Bucket is safe for concurrent use.
 package objectstore
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 	"gocloud.dev/blob/s3blob"
@@ -29,51 +34,119 @@ var (
 	ErrDamaged = errors.New("is damaged")
 )
 
+const maxPreallocatedBytes = 32 << 20
+
+// s3Parameters are those of s3blob.URLOpener. None holds a secret.
+var s3Parameters = []string{
+	"region", "endpoint", "use_path_style", "s3ForcePathStyle", "hostname_immutable", "disable_https", "profile", "anonymous", "dualstack", "fips", "accelerate",
+	"role", "role_session_name", "role_duration", "web_identity_token_file", "ssetype", "kmskeyid",
+	"rate_limiter_capacity", "request_checksum_calculation", "response_checksum_validation", "awssdk",
+}
+
 // Bucket is an open object store.
 type Bucket struct {
 	blobs *blob.Bucket
+	files vfs.FileSystem
 	// directory is empty for S3.
 	directory string
 }
 
-// Open opens a directory's path, a file:// URL or an s3:// URL. With mayCreate it creates a missing directory.
-func Open(ctx context.Context, location string, mayCreate bool) (*Bucket, error) {
-	if !strings.Contains(location, "://") {
-		return openDirectory(location, mayCreate)
-	}
+// parseLocation returns the directory of a path or a file:// URL, or else an s3:// URL. No error repeats a URL, which may hold a secret.
+func parseLocation(location string) (directory string, bucket *url.URL, err error) {
 	switch parsed, err := url.Parse(location); {
+	case location == "":
+		return "", nil, errors.New("the directory's path is empty")
+	case !strings.Contains(location, "://"):
+		return location, nil, nil
 	case err != nil:
-		return nil, err
-	case parsed.Scheme == fileblob.Scheme && (parsed.Host != "" || parsed.RawQuery != "" || parsed.Fragment != ""):
-		return nil, fmt.Errorf("%s must be file:// and an absolute path, such as file:///srv/backup", location)
+		return "", nil, errors.New("the URL is malformed, expected file:///PATH or s3://BUCKET/PREFIX?region=REGION&endpoint=URL")
+	case parsed.Scheme == fileblob.Scheme && (parsed.User != nil || parsed.Host != "" || parsed.Path == "" || parsed.RawQuery != "" || parsed.Fragment != ""):
+		return "", nil, errors.New("the URL must be file:// and an absolute path, such as file:///srv/backup")
 	case parsed.Scheme == fileblob.Scheme:
-		return openDirectory(parsed.Path, mayCreate)
+		return parsed.Path, nil, nil
 	case parsed.Scheme == s3blob.Scheme:
-		return openS3(ctx, parsed)
+		return "", parsed, checkS3URL(parsed)
 	default:
-		return nil, fmt.Errorf("%s has scheme %q, expected a directory, file:// or s3://", location, parsed.Scheme)
+		return "", nil, fmt.Errorf("the URL has scheme %q, expected a directory, file:// or s3://", parsed.Scheme)
 	}
 }
 
-func openDirectory(directory string, mayCreate bool) (*Bucket, error) {
-	if directory == "" {
-		return nil, errors.New("the directory's path is empty")
+func checkS3URL(location *url.URL) error {
+	const advice = "pass credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in a profile"
+	query, err := url.ParseQuery(location.RawQuery)
+	if err != nil || location.Host == "" || location.Fragment != "" {
+		return errors.New("the URL is malformed, expected s3://BUCKET/PREFIX?region=REGION&endpoint=URL")
+	}
+	endpoint, err := url.Parse(query.Get("endpoint"))
+	if err != nil || location.User != nil || strings.Contains(query.Get("endpoint"), "@") || endpoint.RawQuery != "" {
+		return errors.New("the URL and its endpoint must have no user, password or token: " + advice)
+	}
+	for name, values := range query {
+		if !slices.Contains(s3Parameters, name) || len(values) > 1 {
+			return fmt.Errorf("the URL has an unknown or repeated parameter, expected only %s: %s", strings.Join(s3Parameters, ", "), advice)
+		}
+	}
+	return nil
+}
+
+// NormalizeLocations returns the URLs of locations of Open, which hold no credential. It fails if two name one store,
+// as far as that shows without accessing them.
+func NormalizeLocations(locations []string) (urls []string, err error) {
+	isNamed := map[string]bool{}
+	for index, location := range locations {
+		normalized, err := normalizeLocation(location)
+		if err != nil {
+			return nil, fmt.Errorf("store %d: %w", index+1, err)
+		}
+		parsed, _ := url.Parse(normalized)
+		identity := strings.Join([]string{parsed.Scheme, parsed.Host, parsed.Path, strings.TrimRight(parsed.Query().Get("endpoint"), "/")}, " ")
+		if isNamed[identity] {
+			return nil, fmt.Errorf("%s is named twice, but counts as one copy", normalized)
+		}
+		urls, isNamed[identity] = append(urls, normalized), true
+	}
+	return urls, nil
+}
+
+func normalizeLocation(location string) (string, error) {
+	directory, bucket, err := parseLocation(location)
+	if err != nil {
+		return "", err
+	} else if bucket != nil {
+		bucket.Path, bucket.RawPath = strings.TrimRight(bucket.Path, "/"), ""
+		return bucket.String(), nil
+	}
+	directory, err = filepath.Abs(directory)
+	return (&url.URL{Scheme: fileblob.Scheme, Path: directory}).String(), err
+}
+
+// Open opens a directory's path, a file:// URL or an s3:// URL. With mayCreate it creates a missing directory.
+// Writes to a directory go through files.
+func Open(ctx context.Context, files vfs.FileSystem, location string, mayCreate bool) (*Bucket, error) {
+	directory, bucket, err := parseLocation(location)
+	if err != nil {
+		return nil, err
+	} else if bucket != nil {
+		return openS3(ctx, bucket)
 	}
 	if mayCreate {
-		if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
+		if err := files.MakeDirectory(directory); err != nil {
 			return nil, err
 		}
 	}
 	// fileblob does not list a root that is a symbolic link.
-	directory, err := filepath.EvalSymlinks(directory)
-	if err != nil {
+	if directory, err = filepath.EvalSymlinks(directory); err != nil {
 		return nil, err
 	}
-	blobs, err := fileblob.OpenBucket(directory, nil)
-	return &Bucket{blobs, directory}, err
+	blobs, err := fileblob.OpenBucket(directory, &fileblob.Options{Metadata: fileblob.MetadataDontWrite})
+	return &Bucket{blobs, files, directory}, err
 }
 
 func openS3(ctx context.Context, location *url.URL) (*Bucket, error) {
+	// The SDK would log a warning for each partial read, which has no checksum. The hash in the key replaces that.
+	query := location.Query()
+	query.Set("response_checksum_validation", "when_required")
+	location.RawQuery = query.Encode()
 	blobs, err := new(s3blob.URLOpener).OpenBucketURL(ctx, location)
 	// The opener ignores the URL's path.
 	if prefix := strings.Trim(location.Path, "/"); err == nil && prefix != "" {
@@ -92,39 +165,85 @@ func (b *Bucket) Write(ctx context.Context, keyPrefix string, data []byte) (key 
 		return key, err
 	}
 	if b.directory != "" { // fileblob syncs nothing, and its files are readable by all users.
-		return key, statefile.Write(vfs.OS{}, filepath.Join(b.directory, key), data)
+		err = statefile.Write(b.files, filepath.Join(b.directory, key), data)
+	} else {
+		err = b.blobs.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
 	}
-	return key, b.blobs.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	return key, b.convertError("write object", key, err)
 }
 
 // Read returns the contents of the object key.
 func (b *Bucket) Read(ctx context.Context, key string) ([]byte, error) {
-	switch data, err := b.blobs.ReadAll(ctx, key); {
-	case gcerrors.Code(err) == gcerrors.NotFound:
-		return nil, fmt.Errorf("object %s %w", key, ErrMissing)
-	case err != nil:
-		return nil, fmt.Errorf("read object %s: %w", key, err)
-	case !strings.HasSuffix(key, chain.ComputeHash(data).String()):
+	data, err := b.ReadRange(ctx, key, 0, -1)
+	if err == nil && !strings.HasSuffix(key, chain.ComputeHash(data).String()) {
 		return nil, fmt.Errorf("object %s %w: its %d bytes do not have the hash in its name", key, ErrDamaged, len(data))
-	default:
-		return data, nil
 	}
+	return data, err
 }
 
-// ListKeys returns the keys that begin with keyPrefix, in ascending order. It omits files that are no objects.
-func (b *Bucket) ListKeys(ctx context.Context, keyPrefix string) (keys []string, err error) {
+// ReadRange returns length bytes of the object key from offset on, or all for length -1, with one request. The caller must verify them.
+func (b *Bucket) ReadRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	reader, err := b.blobs.NewRangeReader(ctx, key, offset, length, nil)
+	if err != nil {
+		return nil, b.convertError("read object", key, err)
+	}
+	defer func() { _ = reader.Close() }() // The reads have reported any error.
+	if length < 0 {
+		length = reader.Size()
+	}
+	if offset+length > reader.Size() {
+		return nil, fmt.Errorf("object %s %w: it has %d bytes, expected at least %d", key, ErrDamaged, reader.Size(), offset+length)
+	}
+	// The buffer grows beyond maxPreallocatedBytes only as data arrives.
+	data := bytes.NewBuffer(make([]byte, 0, min(length, maxPreallocatedBytes)+bytes.MinRead))
+	_, err = io.CopyN(data, reader, length)
+	return data.Bytes(), b.convertError("read object", key, err)
+}
+
+// Object is an entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+}
+
+// ListObjects returns the objects whose keys begin with keyPrefix, in ascending order. It omits files that are no objects.
+func (b *Bucket) ListObjects(ctx context.Context, keyPrefix string) (listed []Object, err error) {
 	hashLength := len(chain.Hash{}.String())
 	for objects := b.blobs.List(&blob.ListOptions{Prefix: keyPrefix}); ; {
 		object, err := objects.Next(ctx)
 		if errors.Is(err, io.EOF) {
-			return keys, nil
+			return listed, b.checkDirectory()
 		} else if err != nil {
-			return nil, fmt.Errorf("list %s: %w", keyPrefix, err)
+			return nil, b.convertError("list", keyPrefix, err)
 		}
 		if new(chain.Hash).UnmarshalText([]byte(object.Key[max(0, len(object.Key)-hashLength):])) == nil {
-			keys = append(keys, object.Key)
+			listed = append(listed, Object{object.Key, object.Size})
 		}
 	}
+}
+
+// checkDirectory tells a directory that is gone from an empty one, which fileblob does not.
+func (b *Bucket) checkDirectory() (err error) {
+	if b.directory != "" {
+		_, err = os.Stat(b.directory)
+	}
+	return err
+}
+
+// convertError keeps only the code of a server's error, since its message may repeat the request's credentials.
+func (b *Bucket) convertError(action, key string, err error) error {
+	serverError, isFromServer := errors.AsType[smithy.APIError](err)
+	switch {
+	case err == nil:
+		return nil
+	case isFromServer && serverError.ErrorCode() == "InvalidRange":
+		return fmt.Errorf("object %s %w: it is truncated", key, ErrDamaged)
+	case gcerrors.Code(err) == gcerrors.NotFound && (!isFromServer || serverError.ErrorCode() != "NoSuchBucket"):
+		return cmp.Or(b.checkDirectory(), fmt.Errorf("object %s %w", key, ErrMissing))
+	case isFromServer:
+		return fmt.Errorf("%s %s: the server answered %.64q", action, key, serverError.ErrorCode())
+	}
+	return fmt.Errorf("%s %s: %w", action, key, err)
 }
 
 // IsRepairable reports whether err is ErrMissing or ErrDamaged.

@@ -12,10 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func openTestBucket(t *testing.T, location string) *Bucket {
-	bucket, err := Open(t.Context(), location, true)
+	bucket, err := Open(t.Context(), vfs.OS{}, location, true)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, bucket.Close()) })
 	return bucket
@@ -26,9 +27,16 @@ func checkBucketContract(t *testing.T, bucket *Bucket) {
 	key, err := bucket.Write(ctx, "kind/name-", data)
 	require.NoError(t, err)
 	require.NoError(t, bucket.blobs.WriteAll(ctx, "kind/.DS_Store", nil, nil))
-	keys, err := bucket.ListKeys(ctx, "kind/")
+	keys, err := bucket.ListObjects(ctx, "kind/")
 	require.NoError(t, err)
-	require.Equal(t, []string{key}, keys)
+	require.Equal(t, []Object{{key, int64(len(data))}}, keys)
+	part, err := bucket.ReadRange(ctx, key, 3, 4)
+	require.NoError(t, err)
+	require.Equal(t, "tent", string(part))
+	for _, offset := range []int64{6, 20} {
+		_, err = bucket.ReadRange(ctx, key, offset, 4)
+		require.ErrorIs(t, err, ErrDamaged)
+	}
 
 	require.NoError(t, bucket.blobs.WriteAll(ctx, key, []byte("Contents"), nil))
 	_, err = bucket.Read(ctx, key)
@@ -65,7 +73,7 @@ func TestInvalidLocationIsRefused(t *testing.T) {
 	for location, expected := range map[string]string{
 		"": "empty", "gs://bucket": `scheme "gs"`, "file://relative/path": "absolute path", filepath.Join(t.TempDir(), "absent"): "no such file",
 	} {
-		_, err := Open(t.Context(), location, false)
+		_, err := Open(t.Context(), vfs.OS{}, location, false)
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -8,17 +8,18 @@ import (
 
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/index"
 	"rowena.example/snownet/internal/storage/quarantine"
 	"rowena.example/snownet/internal/storage/wal"
 )
 
 // storedFileName matches the names that a Store uses in its subdirectories, with or without a quarantine's prefix.
-var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|checked|\d+-\d+\.log|\d+\.(spare|snapshot|partial|(a|de)scending\.(open|sealed|damaged)))(\.tmp)?$`)
+var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|checked|stores|cache|\d+-\d+\.log|\d+\.(spare|snapshot|partial|(a|de)scending\.(open|sealed|damaged|stub)))(\.tmp)?$`)
 
 // DeleteFiles durably removes the files of a Store that is not open. It keeps the directories, which may be
 // mount points or links, and all other files. The key goes first, so an interruption cannot leave it without its votes.
 func DeleteFiles(files vfs.FileSystem, dataDirectory string) error {
-	return deleteSubdirectoryFiles(files, dataDirectory, storage.SubdirectoryNames...)
+	return errors.Join(deleteSubdirectoryFiles(files, dataDirectory, storage.SubdirectoryNames...), index.Delete(files, filepath.Join(dataDirectory, storage.IndexDirectoryName)))
 }
 
 // DeleteState is DeleteFiles, but keeps the history and the quarantine.

@@ -11,6 +11,9 @@
 //	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
 //	history/HEIGHT.DIRECTION.damaged       either of them, while its intact blocks are being copied
 //	history/checked                        the heights of version 1 whose outcomes are proven
+//	history/HEIGHT.ascending.stub          the headers of blocks that are in the history stores
+//	history/stores, cache                  those stores' URLs, and the blocks last read from them
+//	index/                                 an archive's index of accounts and nonces
 //	quarantine/                            damaged files, which only an operator deletes
 //
 // Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk, and the
@@ -56,6 +59,10 @@ type Options struct {
 	RequiresCopies bool
 	// MinBackfillHeight is the lowest height in GetBackfillRange, unless the history is an archive.
 	MinBackfillHeight uint64
+	// Stores are those to which an archive tiers its history. The default is those of the last Open.
+	Stores history.StoreConfig
+	// IsStaged says that no node runs on the history, so its newest blocks may be tiered although no snapshot covers them.
+	IsStaged bool
 	// LogSegmentBytes is the size at which the log starts a new file.
 	LogSegmentBytes int64
 	// InitialID is the key for a directory that has none. The default is a random key.
@@ -143,7 +150,7 @@ func (s *Store) openParts() (err error) {
 	}
 	historyOptions := history.Options{
 		Files: files, Archive: s.options.Archive, RetentionBytes: s.options.RetentionBytes,
-		RequiresCopies: s.options.RequiresCopies, MinBackfillHeight: s.options.MinBackfillHeight,
+		RequiresCopies: s.options.RequiresCopies, MinBackfillHeight: s.options.MinBackfillHeight, Stores: s.options.Stores, IsStaged: s.options.IsStaged,
 	}
 	if s.History, err = history.Open(filepath.Join(s.directory, storage.HistoryDirectoryName), historyOptions, s.Snapshots, damagedFiles); err != nil {
 		return err
@@ -227,7 +234,7 @@ type Usage struct{ UsedBytes, FreeBytes int64 }
 // cannot be listed adds nothing to UsedBytes, so that FreeBytes never depends on a listing.
 func (s *Store) GetUsage() (usage Usage, err error) {
 	usage.FreeBytes, err = s.GetFreeBytes()
-	for _, name := range storage.SubdirectoryNames {
+	for _, name := range append([]string{storage.IndexDirectoryName}, storage.SubdirectoryNames...) {
 		path := filepath.Join(s.directory, name)
 		entries, _ := s.options.Files.ListFiles(path)
 		for _, entry := range entries {

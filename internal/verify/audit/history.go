@@ -83,6 +83,7 @@ func (a *auditor) checkHistory() error {
 		}
 		if isArchive := node.Archive || view.status.Archive; isArchive && hasReported {
 			answeringArchive, archiveStatuses = node.Name, append(archiveStatuses, view.status)
+			a.checkHistoryStores(node.Name, view.status)
 			if set := view.status.ArchiveSet; set != nil {
 				evictedNames, unlistedHeight = append(evictedNames, set.EvictedNodes...), max(unlistedHeight, set.UnlistedHeight)
 			}
@@ -117,6 +118,18 @@ func (a *auditor) checkHistory() error {
 		}
 	}
 	return nil
+}
+
+// checkHistoryStores names each store with a problem. Blocks that only failing stores hold cannot be checked.
+func (a *auditor) checkHistoryStores(archiveName string, status client.Status) {
+	hasAnsweringStore := slices.ContainsFunc(status.HistoryStores, func(store client.HistoryStore) bool { return store.Error == "" })
+	for _, store := range status.HistoryStores {
+		if problem := store.DescribeProblem(); problem != "" && !hasAnsweringStore && len(status.TieredRanges) > 0 {
+			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: archiveName, Height: status.TieredRanges[0].First}, "%s reports that %s", archiveName, problem)
+		} else if problem != "" {
+			a.findings.addNote(durability, "%s reports that %s", archiveName, problem)
+		}
+	}
 }
 
 // listPossibleHolders returns the sorted names of the nodes without a report: the listed ones, evictedNames, and those of the archive set.

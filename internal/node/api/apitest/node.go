@@ -218,6 +218,15 @@ func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
 	return block, err
 }
 
+// ExtendStatement implements api.Backend.
+func (n *Node) ExtendStatement(_ context.Context, statement *chain.Statement) error {
+	block, err := n.ReadBlock(statement.Next.Height)
+	if err != nil {
+		return err
+	}
+	return statement.AddBlock(block)
+}
+
 // StoresBlock implements api.Backend.
 func (n *Node) StoresBlock(height uint64) (isStored bool) {
 	n.update(func() { isStored = height > n.network.prunedHeight })

@@ -54,7 +54,7 @@ export function updateChildren(parent, children) {
 
 /**
  * Returns a link that opens a panel. main.js handles its clicks.
- * @param {"node" | "transfer"} panel @param {string} value @param {string} [text] @returns {HTMLElement}
+ * @param {"node" | "transfer" | "account"} panel @param {string} value @param {string} [text] @returns {HTMLElement}
  */
 export function createPanelLink(panel, value, text = value) {
   const link = createElement("a", "", text);

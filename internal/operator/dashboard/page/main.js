@@ -1,6 +1,7 @@
 // Fetches the server's documents and handles input. The URL fragment names the open panels, as
-// #node=NAME&transfer=ID, so a view can be bookmarked or sent.
+// #node=NAME&transfer=ID&account=INDEX@CURSOR, so a view can be bookmarked or sent.
 
+import { createAccountReport } from "./account.js";
 import { drawCharts } from "./charts.js";
 import { createElement, findEquivalent, formatTime, getElement, updateChildren } from "./dom.js";
 import { drawGrid, moveGridFocus } from "./grid.js";
@@ -21,6 +22,8 @@ let overview;
 /** @type {{query: string, report: TransferReport, unixMs: number} | undefined} The look-up that the panel shows. */
 let lookup;
 let pendingLookupCount = 0;
+/** The account panel is refreshed from this time on. A full page is refreshed rarely, since only the balance can change. */
+let accountExpiryUnixMs = 0;
 /** @type {Map<string, Element | null>} The element that opened each panel, which gets the focus back. */
 const openers = new Map();
 
@@ -48,7 +51,7 @@ function setPanel(panel, value) {
   else panels.delete(panel);
   history.pushState(null, "", `#${panels}`);
   const opener = document.activeElement;
-  void (panel === "node" ? refreshNode() : refreshTransfer()).then(() => scrollToPanel(panel));
+  void (panel === "node" ? refreshNode() : panel === "account" ? refreshAccount() : refreshTransfer()).then(() => scrollToPanel(panel));
   redrawGrid();
   if (!value) {
     (findEquivalent(document.body, openers.get(panel) ?? null) ?? (panel === "node" ? filterInput : queryInput)).focus();
@@ -67,8 +70,9 @@ function scrollToPanel(panel) {
 /** Shows the panels that the URL names. */
 async function followURL() {
   redrawGrid();
-  await Promise.all([refreshNode(), refreshTransfer()]);
+  await Promise.all([refreshNode(), refreshTransfer(), refreshAccount()]);
   scrollToPanel("node");
+  scrollToPanel("account");
   scrollToPanel("transfer");
 }
 
@@ -92,6 +96,16 @@ function refreshNode() {
   getElement("node-name").textContent = `Node ${getOpenPanels().get("node")}`;
   return refreshPanel("node", getElement("node-detail"), async (name) =>
     createNodeDetail(await fetchJSON("api/node", { name }), overview?.accepted_height ?? 0));
+}
+
+function refreshAccount() {
+  return refreshPanel("account", getElement("account-report"), async (query) => {
+    accountExpiryUnixMs = Date.now() + FINAL_REFRESH_INTERVAL_MS;
+    /** @type {AccountReport} */
+    const report = await fetchJSON("api/account", { query });
+    if (report.page && !report.page.has_more) accountExpiryUnixMs = 0;
+    return createAccountReport(report);
+  });
 }
 
 function refreshTransfer() {
@@ -137,6 +151,7 @@ async function refreshOverview() {
     drawCharts(latest);
     redrawGrid();
     void refreshNode();
+    if (Date.now() >= accountExpiryUnixMs) void refreshAccount();
     const isCurrent = lookup && isFinal(lookup.report) && lookup.query === getOpenPanels().get("transfer") && Date.now() - lookup.unixMs < FINAL_REFRESH_INTERVAL_MS;
     if (pendingLookupCount === 0 && !isCurrent) void refreshTransfer();
   } catch (error) {
@@ -173,11 +188,13 @@ filterInput.addEventListener("keydown", (event) => {
 });
 getElement("transfer-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  setPanel("transfer", queryInput.value.trim());
+  const query = queryInput.value.trim();
+  setPanel(/^\d{1,10}$/.test(query) ? "account" : "transfer", query);
 });
 getElement("grid").addEventListener("keydown", moveGridFocus);
 getElement("close-node").addEventListener("click", () => setPanel("node", ""));
 getElement("close-transfer").addEventListener("click", () => setPanel("transfer", ""));
+getElement("close-account").addEventListener("click", () => setPanel("account", ""));
 window.addEventListener("popstate", () => void followURL());
 
 void refreshContinuously();

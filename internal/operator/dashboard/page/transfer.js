@@ -18,7 +18,7 @@ const EXPLANATIONS = {
 const STATUS_CLASSES = { accepted: "good", rejected: "bad", pending: "warning" };
 
 /** @param {TransferResult} result @returns {HTMLElement} */
-function createStatusBadge({ status, reason }) {
+export function createStatusBadge({ status, reason }) {
   return createElement("span", `badge ${STATUS_CLASSES[status] ?? "muted"}`, reason ? `${status}: ${reason}` : status);
 }
 
@@ -30,7 +30,8 @@ function createStep(title, ...content) {
 /** @param {string} title @param {TransferOutcome} transfer @returns {HTMLElement} */
 function createTransferStep(title, transfer) {
   return createStep(title, createStatusBadge(transfer),
-    createElement("p", "", `Account ${transfer.from} pays `, createElement("b", "", formatNumber(BigInt(transfer.amount))), ` to account ${transfer.to} with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
+    createElement("p", "", "Account ", createPanelLink("account", String(transfer.from)), " pays ", createElement("b", "", formatNumber(BigInt(transfer.amount))),
+      " to account ", createPanelLink("account", String(transfer.to)), ` with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
     createElement("p", "muted", EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? ""),
     createElement("code", "", createPanelLink("transfer", transfer.id)));
 }

@@ -76,3 +76,11 @@ interface TransferReport {
   has_disagreement: boolean;
   is_unavailable: boolean;
 }
+
+interface StatementTransfer extends TransferOutcome { height: number; time_unix_ms?: number }
+
+interface AccountReport {
+  account: { index: number; balance: string; next_nonce: string };
+  page: { transfers: StatementTransfer[]; next_cursor: string; has_more: boolean; from_height: number; accepted_height: number } | null;
+  page_error?: string;
+}

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// DefaultStatementLimit and MaxStatementLimit count the transfers of one StatementPage.
+const (
+	DefaultStatementLimit = 100
+	MaxStatementLimit     = 1000
+)
+
+// StatementPage is consecutive transfers from or to one account, in the chain's order.
+type StatementPage struct {
+	Account   uint32              `json:"account"`
+	Transfers []StatementTransfer `json:"transfers" doc:"Oldest first, rejected ones included. Empty only if has_more is false."`
+	// NextCursor is valid on every node.
+	NextCursor     string `json:"next_cursor" doc:"Pass it as after, on any node, to get the following transfers, also those of future blocks."`
+	HasMore        bool   `json:"has_more" doc:"False if the page reaches accepted_height."`
+	FromHeight     uint64 `json:"from_height" doc:"The height at which the page begins."`
+	ThroughHeight  uint64 `json:"through_height" doc:"With the pages before it, the page has every transfer of the account up to this height."`
+	AcceptedHeight uint64 `json:"accepted_height"`
+	ChainView
+}
+
+// StatementTransfer is one transfer of a StatementPage. It has moved its amount only if its Status is StatusAccepted.
+type StatementTransfer struct {
+	ID string `json:"id"`
+	Payment
+	Status     string `json:"status" enum:"accepted,rejected"`
+	Reason     string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired"`
+	Height     uint64 `json:"height"`
+	Index      int    `json:"index" doc:"Position among the transfers of its block, from 0."`
+	TimeUnixMs int64  `json:"time_unix_ms,omitempty" doc:"That of its block."`
+	Cursor     string `json:"cursor" doc:"Pass it as after to resume after this transfer."`
+}
+
+func buildStatementRequest(account uint32, after string, limit int) (path string, query url.Values) {
+	query = url.Values{}
+	if after != "" {
+		query.Set("after", after)
+	}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	return fmt.Sprintf("/v1/accounts/%d/transfers", account), query
+}
+
+// GetStatement returns up to limit transfers of account, or DefaultStatementLimit for 0. They follow the cursor after, or
+// begin with the chain if it is "". A page may be short although it HasMore. A stalled node's page is CodeUnavailable.
+func (c *Client) GetStatement(ctx context.Context, account uint32, after string, limit int) (StatementPage, error) {
+	path, query := buildStatementRequest(account, after, limit)
+	return getJSON[StatementPage](ctx, c, path, query)
+}
+
+// FollowStatement yields one result of GetStatement after another, and waits for new blocks until ctx ends. An idle account
+// gets an empty page every few seconds. An error is the last value; to resume, pass the last NextCursor to any node.
+func (c *Client) FollowStatement(ctx context.Context, account uint32, after string, limit int) iter.Seq2[StatementPage, error] {
+	return func(yield func(StatementPage, error) bool) {
+		path, query := buildStatementRequest(account, after, limit)
+		query.Set("follow", "true")
+		request := c.beginRequest(http.MethodGet, query)
+		response, err := c.sendRequest(ctx, http.MethodGet, path, query, nil)
+		if err != nil {
+			yield(StatementPage{}, err)
+			return
+		}
+		defer closeBody(response)
+		for decoder := json.NewDecoder(response.Body); ; {
+			var line struct {
+				StatementPage
+				Code    string `json:"code"`
+				Message string `json:"message"`
+			}
+			switch err = decoder.Decode(&line); {
+			case errors.Is(err, io.EOF):
+				err = io.ErrUnexpectedEOF
+			case err == nil && line.Code != "":
+				err = &Error{StatusCode: response.StatusCode, Code: line.Code, Message: line.Message, AcceptedHeight: line.AcceptedHeight}
+			case err == nil:
+				err = request.checkAnswer(&line.StatementPage)
+			}
+			if err != nil {
+				yield(StatementPage{}, fmt.Errorf("statement stream of %s: %w", c.baseURL, err))
+				return
+			} else if !yield(line.StatementPage, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+)
+
+const (
+	// A page that has a transfer takes no further step after statementPageTime, and any other fails after statementTimeout.
+	statementPageTime = time.Second
+	statementTimeout  = 10 * time.Second
+	// statementKeepAliveInterval is the longest silence of a stream while blocks are accepted.
+	statementKeepAliveInterval = 5 * time.Second
+	maxStatementReads          = 32
+	maxStatementStreams        = 1024
+)
+
+// statementQuery is the request of GET /v1/accounts/{index}/transfers.
+type statementQuery struct {
+	account   uint32
+	next      chain.Location
+	limit     int
+	minHeight uint64
+	follows   bool
+}
+
+// formatCursor returns the cursor before the transfer at next.
+func formatCursor(next chain.Location) string { return fmt.Sprintf("%d-%d", next.Height, next.Index) }
+
+func parseCursor(text string) (chain.Location, error) {
+	heightText, indexText, _ := strings.Cut(text, "-")
+	height, heightErr := strconv.ParseUint(heightText, 10, 62)
+	index, indexErr := strconv.ParseUint(indexText, 10, 24)
+	if heightErr != nil || indexErr != nil || height == 0 {
+		return chain.Location{}, newMalformedError("after is %.40q; expected the next_cursor of a page, or HEIGHT-0 to begin at a block", text)
+	}
+	return chain.Location{Height: height, Index: int(index)}, nil
+}
+
+func parseStatementQuery(query url.Values) (parsed statementQuery, err error) {
+	limitText, followText, heightText := cmp.Or(query.Get("limit"), fmt.Sprint(client.DefaultStatementLimit)), cmp.Or(query.Get("follow"), "false"), cmp.Or(query.Get("min_height"), "0")
+	if parsed.limit, err = strconv.Atoi(limitText); err != nil || parsed.limit < 1 || parsed.limit > client.MaxStatementLimit {
+		return parsed, newMalformedError("limit is %.40q; expected 1 to %d", limitText, client.MaxStatementLimit)
+	}
+	if parsed.follows, err = strconv.ParseBool(followText); err != nil {
+		return parsed, newMalformedError("follow is %.40q; expected true or false", followText)
+	}
+	if parsed.minHeight, err = strconv.ParseUint(heightText, 10, 64); err != nil {
+		return parsed, newMalformedError("min_height is %.40q; expected a block height", heightText)
+	}
+	parsed.next, err = parseCursor(cmp.Or(query.Get("after"), "1-0"))
+	return parsed, err
+}
+
+func describeGetStatement(schemas huma.Registry) *huma.Operation {
+	operation := describeGet("/v1/accounts/{index}/transfers", "getStatement",
+		"Read an account's transfers in and out, oldest first. 410 means that the next block is discarded, and 503 that it is out of reach now.")
+	operation.Parameters = []*huma.Param{
+		{Name: "index", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeInteger}},
+		describeQuery("after", huma.TypeString, "The next_cursor of a page, the cursor of a transfer, or HEIGHT-0 to begin at a block. The default is the start of the chain."),
+		describeQuery("limit", huma.TypeInteger, fmt.Sprintf("Transfers in a page, from 1 to %d. The default is %d.", client.MaxStatementLimit, client.DefaultStatementLimit)),
+		describeQuery("follow", huma.TypeBoolean, "Stream one page a line without end, waiting for new blocks. If the node ends the stream, the last line is an error."),
+		describeQuery("min_height", huma.TypeInteger, "Wait up to 2 s for this accepted height, then answer 503."),
+		describePosition(),
+	}
+	page := getSchema[client.StatementPage](schemas)
+	operation.Responses = describeResponses(schemas, "One page, or with follow one page a line.", "application/json", page)
+	operation.Responses["200"].Content[ndjsonType] = &huma.MediaType{Schema: &huma.Schema{OneOf: []*huma.Schema{page, getSchema[apiError](schemas)}}}
+	return &operation
+}
+
+// getStatement serves GET /v1/accounts/{index}/transfers.
+func (s *Server) getStatement(writer http.ResponseWriter, request *http.Request) error {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	query, err := parseStatementQuery(request.URL.Query())
+	index, indexErr := strconv.ParseUint(request.PathValue("index"), 10, 64)
+	if indexErr != nil {
+		return newMalformedError("index is %.40q; expected an account's index", request.PathValue("index"))
+	} else if err != nil {
+		return err
+	}
+	admitted, err := s.admitRequest(ctx, query.minHeight, request.URL.Query().Get("position"))
+	if err == nil {
+		err = s.checkAccountIndex(index)
+	}
+	if err != nil {
+		return err
+	}
+	query.account = uint32(index)
+	limit := s.statementReads
+	if query.follows {
+		limit = s.statementStreams
+	}
+	held, err := limit.acquireWeighted(ctx, 1, func() {
+		getConnection(ctx).slot.evict()
+		cancel()
+	})
+	if err != nil {
+		return err
+	}
+	defer held.release()
+	page, err := s.readStatementPage(ctx, &query, admitted)
+	if held.setIdle(true); err != nil {
+		return err
+	}
+	output := newLineWriter(writer)
+	defer output.finish()
+	if !query.follows || request.Method == http.MethodHead {
+		writer.Header().Set("Content-Type", "application/json")
+		output.writeLine(page)
+		return nil
+	}
+	s.followStatement(ctx, output, held, &query, admitted, page)
+	return nil
+}
+
+// followStatement writes page and those after it, until the client has gone or an error is the last line.
+func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *slot, query *statementQuery, admitted State, page client.StatementPage) {
+	for writtenAt := (time.Time{}); ; {
+		if len(page.Transfers) > 0 || time.Since(writtenAt) >= statementKeepAliveInterval {
+			if output.writeLine(page); !output.flush() {
+				return
+			}
+			writtenAt = time.Now()
+		}
+		held.setIdle(query.next.Height > s.getState().AcceptedHeight+1) // Such a stream may not notice that its client has gone.
+		state, err := s.waitForHeight(ctx, query.next.Height)
+		if err = cmp.Or(ctx.Err(), err); err == nil {
+			state.Epoch = admitted.Epoch
+			page, err = s.readStatementPage(ctx, query, state)
+		}
+		if held.setIdle(true); err != nil {
+			failure := s.convertError(err)
+			s.completeError(failure, output.writer.Header().Set)
+			output.writeLine(failure)
+			return
+		}
+	}
+}
+
+// readStatementPage reads up to state.AcceptedHeight, and advances query.next. A failure after the first transfer only ends the page.
+func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, state State) (client.StatementPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	statement := chain.Statement{Account: query.account, LastHeight: state.AcceptedHeight, Limit: query.limit, Next: query.next}
+	var err error
+	for startedAt := time.Now(); err == nil && !statement.IsFinished() && (len(statement.Entries) == 0 || time.Since(startedAt) < statementPageTime); {
+		if err = s.backend.ExtendStatement(ctx, &statement); err == nil && !statement.IsFinished() && ctx.Err() != nil {
+			err = fmt.Errorf("%w: no archive node has indexed the blocks from height %d on, and their scan takes too long", ErrUnavailable, statement.Next.Height)
+		}
+	}
+	latest := s.getState().State
+	if epochErr := checkEpoch(latest, state.Epoch); epochErr != nil || err != nil && len(statement.Entries) == 0 {
+		return client.StatementPage{}, cmp.Or(epochErr, err)
+	}
+	page := client.StatementPage{
+		Account: query.account, Transfers: make([]client.StatementTransfer, len(statement.Entries)), NextCursor: formatCursor(statement.Next),
+		HasMore: statement.Next.Height <= state.AcceptedHeight, FromHeight: query.next.Height, ThroughHeight: min(statement.Next.Height-1, state.AcceptedHeight),
+		AcceptedHeight: state.AcceptedHeight, ChainView: latest.getChainView(),
+	}
+	for index, entry := range statement.Entries {
+		page.Transfers[index] = client.StatementTransfer{
+			ID: entry.FormatID(s.genesis.Hash), Payment: client.Payment(entry.Payment), Height: entry.Height, Index: entry.Index, TimeUnixMs: entry.TimeMs,
+			Cursor: formatCursor(chain.Location{Height: entry.Height, Index: entry.Index + 1}),
+		}
+		page.Transfers[index].Status, page.Transfers[index].Reason = describeOutcome(entry.Outcome)
+	}
+	query.next = statement.Next
+	return page, nil
+}

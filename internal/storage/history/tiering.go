@@ -1,0 +1,515 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/objectstore"
+)
+
+const (
+	// No object spans a multiple of objectAlignment heights. So archives that begin at different heights cut the same objects.
+	objectAlignment = 4096
+	listInterval    = 10 * time.Second
+	// objectsPerStep bounds each step of one call of UpdateStores, so that none starves the others.
+	objectsPerStep = 16
+	// The stores are verified at scrubBytesPerSecond, with scrubPassInterval between two passes.
+	scrubBytesPerSecond = 4 << 20
+	scrubPassInterval   = 10 * time.Second
+)
+
+// tieringState is what UpdateStores keeps between its calls. The stores and the stubs hold all that must survive.
+type tieringState struct {
+	// adoptable holds the heights that the stores may supply, and is nil until they were listed.
+	adoptable atomic.Pointer[[]interval.Range]
+
+	generation uint32
+	listedAt   time.Time
+	// listed has an entry for each key that a store has had.
+	listed map[string]*listedObject
+	// scrubbedKey is the last object that the current pass has verified.
+	scrubbedKey string
+	nextScrubAt time.Time
+}
+
+type listedObject struct {
+	BlockObject
+	// isAncestor says that BlockID is proven. isRejected says that it is refuted, or that the contents cannot be used.
+	isAncestor, isRejected bool
+}
+
+// tieringRound is the state of one call of UpdateStores.
+type tieringRound struct {
+	*History
+	ctx context.Context
+	// objects holds the objects of this chain, sorted by key. The Heights of a stub's object are the stub's.
+	objects []BlockObject
+	// verifiedKeys holds the objects that the round has read back from enough stores.
+	verifiedKeys map[string]bool
+	// workCount counts the objects that were read or written.
+	workCount int
+}
+
+// HasStores reports whether the History has history stores.
+func (h *History) HasStores() bool { return len(h.stores.members) > 0 }
+
+// UpdateStores tiers the history of an archive, and reports whether more work is due. Only one call may run at a time.
+// It holds no lock while it waits for a store. The errors of stores are in ListStoreStatuses, and its own are those of the disk.
+//
+// It uploads each complete object to each store that lacks it. It drops a segment beyond the retention once its blocks are
+// indexed, and it has just read them back from enough stores. By the same test it adopts the blocks that only the stores have.
+func (h *History) UpdateStores(ctx context.Context) (hasMore bool, err error) {
+	generation := h.GetGeneration()
+	if !h.HasStores() || !h.IsArchive() || h.GetAccumulator() == nil {
+		return false, nil
+	}
+	if state := &h.tiering; state.generation != generation || state.listed == nil {
+		state.generation, state.listed, state.listedAt = generation, map[string]*listedObject{}, time.Time{}
+	}
+	r := &tieringRound{History: h, ctx: ctx, verifiedKeys: map[string]bool{}}
+	if _, isDue := r.planObject(h.tiering.listOwnHeights(h)); time.Since(h.tiering.listedAt) >= listInterval || isDue && r.hasWritableStore() {
+		r.listStores()
+	}
+	r.classifyObjects()
+	for _, step := range []func() error{r.repairObjects, r.uploadObjects, r.dropSegments, r.adoptObjects} {
+		r.workCount = 0
+		err = errors.Join(err, step())
+		hasMore = hasMore || r.workCount >= objectsPerStep
+	}
+	r.scrubObject()
+	r.markLostStubs()
+	return hasMore && err == nil && ctx.Err() == nil, err
+}
+
+// listOwnHeights returns the heights that the stubs and the proven objects cover.
+func (s *tieringState) listOwnHeights(h *History) []interval.Range {
+	var ranges []interval.Range
+	for _, object := range s.listed {
+		if object.isAncestor && !object.isRejected {
+			ranges = append(ranges, object.Heights)
+		}
+	}
+	return interval.Merge(ranges, mergeRanges(*h.stubs.Load(), (*segment).getProvenRange))
+}
+
+func (r *tieringRound) hasWritableStore() bool {
+	return slices.ContainsFunc(r.stores.members, func(store *objectStore) bool { return store.isWritable })
+}
+
+func (r *tieringRound) canContinue() bool { return r.workCount < objectsPerStep && r.ctx.Err() == nil }
+
+// listStores lists each store, but one that has failed only once in each listInterval.
+func (r *tieringRound) listStores() {
+	isRetryDue := time.Since(r.tiering.listedAt) >= listInterval
+	for _, store := range r.stores.members {
+		if store.isWritable || isRetryDue {
+			r.listStore(store)
+		}
+		if key, isFound := store.drawListedFault(); isFound && isRetryDue { // It may have been repaired in place.
+			r.readFromHolders([]*objectStore{store}, key, 1)
+		}
+	}
+	if isRetryDue {
+		r.tiering.listedAt = time.Now()
+	}
+}
+
+func (r *tieringRound) listStore(store *objectStore) {
+	objects, err := callStore(r.ctx, store, listTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]objectstore.Object, error) {
+		return bucket.ListObjects(ctx, BlockObjectPrefix)
+	})
+	store.setError(&store.listErr, err)
+	if store.isListed, store.isWritable = err == nil, err == nil; err != nil {
+		return
+	}
+	sizes := make(map[string]int64, len(objects))
+	for _, object := range objects {
+		if sizes[object.Key] = object.Size; r.tiering.listed[object.Key] == nil {
+			parsed, isValid := ParseBlockObject(object.Key)
+			r.tiering.listed[object.Key] = &listedObject{BlockObject: parsed, isRejected: !isValid}
+		}
+	}
+	expectedSizes := map[string]int64{}
+	for key, size := range store.sizes {
+		if object := r.tiering.listed[key]; object != nil && object.isAncestor && !object.isRejected && !store.isFaulty(key) {
+			expectedSizes[key] = size
+		}
+	}
+	for key, size := range sizes {
+		if previous, wasListed := store.sizes[key]; !wasListed || previous != size {
+			store.clearFault(key) // It may have been put back.
+		}
+	}
+	for _, stub := range *r.stubs.Load() {
+		if _, isListed := sizes[stub.object.Key]; isListed || r.stores.requiredCopies >= len(r.stores.members) {
+			expectedSizes[stub.object.Key] = stub.object.size
+		}
+	}
+	for key, expected := range expectedSizes {
+		if size, isListed := sizes[key]; !isListed {
+			store.recordFault(key, fmt.Errorf("object %s %w", key, objectstore.ErrMissing))
+		} else if size != expected {
+			store.recordFault(key, fmt.Errorf("object %s %w: it has %d bytes, expected %d", key, objectstore.ErrDamaged, size, expected))
+		}
+	}
+	store.sizes = sizes
+}
+
+// classifyObjects sets r.objects and the adoptable heights. Stubs need no proof but their own.
+func (r *tieringRound) classifyObjects() {
+	objects, adoptable := map[string]BlockObject{}, []interval.Range{}
+	for _, stub := range *r.stubs.Load() {
+		if heights := stub.getProvenRange(); heights.First <= heights.Last {
+			objects[stub.object.Key] = BlockObject{stub.object.Key, heights, stub.object.BlockID}
+			r.acceptProofOfStub(stub)
+		}
+	}
+	pruneLimit, newestHeight := r.getPruneLimit(), r.GetNewestRange().Last
+	for key, object := range r.tiering.listed {
+		if !object.isAncestor && !object.isRejected {
+			id := r.FindAncestorID(object.Heights.Last)
+			object.isAncestor, object.isRejected = id == object.BlockID, !id.IsZero() && id != object.BlockID
+		}
+		if object.isRejected = object.isRejected || object.Heights.First <= r.version1Height.Load(); object.isRejected {
+			continue
+		}
+		if object.isAncestor {
+			objects[key] = object.BlockObject
+		}
+		if object.Heights.First <= pruneLimit && object.Heights.Last <= newestHeight && len(r.listHolders(key)) >= r.stores.requiredCopies {
+			adoptable = append(adoptable, interval.Range{First: object.Heights.First, Last: min(object.Heights.Last, pruneLimit)})
+		}
+	}
+	r.objects = slices.SortedFunc(maps.Values(objects), func(a, b BlockObject) int { return cmp.Compare(a.Key, b.Key) })
+	r.tiering.adoptable.Store(new(interval.Subtract(interval.Merge(adoptable), mergeRanges(*r.stubs.Load(), (*segment).getRange))))
+}
+
+// acceptProofOfStub saves the proof of an object that ends with the proven stub.
+func (r *tieringRound) acceptProofOfStub(stub *segment) {
+	if object := r.tiering.listed[stub.object.Key]; object != nil && stub.getProvenRange().Last == object.Heights.Last {
+		object.isAncestor = true
+	}
+}
+
+func (r *tieringRound) listHolders(key string) []*objectStore {
+	return slices.DeleteFunc(r.stores.sortByDelay(), func(store *objectStore) bool { return !store.holdsObject(key) })
+}
+
+// listTargets returns the stores that lack key, and may accept it.
+func (r *tieringRound) listTargets(key string) []*objectStore {
+	return slices.DeleteFunc(slices.Clone(r.stores.members), func(store *objectStore) bool { return !store.isWritable || store.holdsObject(key) })
+}
+
+// readFromHolders is storeSet.readObject. It does not ask a store again that has failed to answer, until the next listing.
+func (r *tieringRound) readFromHolders(holders []*objectStore, key string, copyCount int) (data []byte, intactCount int) {
+	r.workCount++
+	for _, store := range holders {
+		if intactCount == copyCount {
+			break
+		} else if read, count := r.stores.readObject(r.ctx, []*objectStore{store}, key, 1); count > 0 {
+			data, intactCount = read, intactCount+1
+		} else if !store.isFaulty(key) {
+			store.isListed, store.isWritable = false, false
+		}
+	}
+	return data, intactCount
+}
+
+// encodeObject returns the contents and the key prefix of the object for heights, all of which are on the disk.
+func (r *tieringRound) encodeObject(heights interval.Range) (data []byte, keyPrefix string, err error) {
+	data = make([]byte, 0, r.sumPayloadSizes(heights)+1024)
+	for height := heights.Last; height >= heights.First && err == nil; height-- {
+		data, err = r.appendCheckedPayload(data, height, 0)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	_, id, err := decodePayloadHeader(data)
+	return data, FormatBlockObjectPrefix(heights, id), err
+}
+
+// writeObject writes data to each of targets, and returns its key.
+func (r *tieringRound) writeObject(targets []*objectStore, keyPrefix string, data []byte) (key string) {
+	r.workCount++
+	for _, store := range targets {
+		written, err := callStore(r.ctx, store, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) (string, error) {
+			return bucket.Write(ctx, keyPrefix, data)
+		})
+		store.setError(&store.writeErr, err)
+		if store.isWritable = err == nil; err == nil {
+			key, store.sizes[written] = written, int64(len(data))
+			store.clearFault(key)
+		}
+	}
+	return key
+}
+
+// repairObjects writes each known object to the stores that lack it, from the disk or from another store.
+func (r *tieringRound) repairObjects() error {
+	local := r.listLocalRanges()
+	for _, object := range slices.Backward(r.objects) {
+		targets := r.listTargets(object.Key)
+		if len(targets) == 0 {
+			continue
+		} else if !r.canContinue() {
+			return nil
+		}
+		named, _ := ParseBlockObject(object.Key)
+		keyPrefix, isLocal := FormatBlockObjectPrefix(named.Heights, named.BlockID), containsRange(local, named.Heights)
+		var data []byte
+		if isLocal {
+			var err error
+			if data, _, err = r.encodeObject(named.Heights); err != nil {
+				return err
+			} else if keyPrefix+chain.ComputeHash(data).String() != object.Key {
+				data = nil
+			}
+		}
+		if holders := r.listHolders(object.Key); data == nil && len(holders) > 0 {
+			data, _ = r.readFromHolders(holders, object.Key, 1)
+		}
+		if data != nil {
+			r.writeObject(targets, keyPrefix, data)
+		} else if listed := r.tiering.listed[object.Key]; listed != nil && isLocal {
+			listed.isRejected = true // The key is not that of these blocks, so uploadObjects cuts another object.
+		}
+	}
+	return nil
+}
+
+func containsRange(ranges []interval.Range, heights interval.Range) bool {
+	return slices.ContainsFunc(ranges, func(outer interval.Range) bool { return outer.Contains(heights.First) && outer.Contains(heights.Last) })
+}
+
+// planObject returns the lowest complete object that the disk can supply outside covered. It begins after a multiple of
+// objectAlignment or another object, and ends at the next, or with the block that fills half a segment.
+func (r *tieringRound) planObject(covered []interval.Range) (heights interval.Range, isFound bool) {
+	covered = interval.Merge(covered, []interval.Range{{First: 0, Last: r.version1Height.Load()}})
+	for _, free := range interval.Subtract(r.listLocalRanges(), covered) {
+		if !interval.Contains(covered, free.First-1) {
+			free.First += (objectAlignment - (free.First-1)%objectAlignment) % objectAlignment
+		}
+		var size int64
+		for height := free.First; height <= free.Last; height++ {
+			size += r.sumPayloadSizes(interval.Range{First: height, Last: height})
+			if size >= r.segmentBytes/2 || height%objectAlignment == 0 || height == free.Last && interval.Contains(covered, height+1) {
+				return interval.Range{First: free.First, Last: height}, true
+			}
+		}
+	}
+	return heights, false
+}
+
+// uploadObjects writes the blocks that no object has yet.
+func (r *tieringRound) uploadObjects() error {
+	covered := r.tiering.listOwnHeights(r.History)
+	for r.canContinue() && r.hasWritableStore() {
+		heights, isDue := r.planObject(covered)
+		if !isDue {
+			return nil
+		}
+		data, keyPrefix, err := r.encodeObject(heights)
+		if err != nil || r.GetGeneration() != r.tiering.generation {
+			return err
+		}
+		if object, isWritten := ParseBlockObject(r.writeObject(r.listTargets(""), keyPrefix, data)); isWritten {
+			r.tiering.listed[object.Key], r.objects = &listedObject{BlockObject: object, isAncestor: true}, append(r.objects, object)
+			covered = interval.Merge(covered, []interval.Range{heights})
+		}
+	}
+	return nil
+}
+
+// verifyObject reads object back from enough stores, and writes a stub for those of its heights up to maxHeight that have none.
+func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64) error {
+	holders := r.listHolders(object.Key)
+	if r.verifiedKeys[object.Key] || len(holders) < r.stores.requiredCopies {
+		return nil
+	}
+	data, intactCount := r.readFromHolders(holders, object.Key, r.stores.requiredCopies)
+	if intactCount < r.stores.requiredCopies {
+		return nil
+	}
+	object.Heights.Last = min(object.Heights.Last, maxHeight)
+	if missing := interval.Subtract([]interval.Range{object.Heights}, mergeRanges(*r.stubs.Load(), (*segment).getRange)); len(missing) > 0 {
+		named, _ := ParseBlockObject(object.Key)
+		blocks, err := splitObject(data, named.BlockID)
+		if listed := r.tiering.listed[object.Key]; listed == nil {
+			return nil
+		} else if err != nil || blocks[0].Height != named.Heights.First || blocks[len(blocks)-1].Height != named.Heights.Last {
+			listed.isRejected = true
+			return nil
+		}
+		for _, heights := range missing {
+			if err := r.addStub(named, blocks, heights); err != nil {
+				return err
+			}
+		}
+	}
+	r.verifiedKeys[object.Key] = true
+	return nil
+}
+
+// addStub lists a stub for heights of object, whose proven contents are blocks.
+func (r *tieringRound) addStub(object BlockObject, blocks []objectBlock, heights interval.Range) error {
+	headers, bounds := make([]chain.Header, len(blocks)), make([]uint32, len(blocks)+1)
+	for index, block := range slices.Backward(blocks) {
+		headers[index], bounds[index] = block.Header, bounds[index+1]+uint32(len(block.payload))
+	}
+	first, end := heights.First-object.Heights.First, heights.Last-object.Heights.First+1
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	if r.GetGeneration() != r.tiering.generation {
+		return nil
+	}
+	stub, err := r.writeStub(object, int64(bounds[0]), headers[first:end], bounds[first:end+1])
+	if err == nil {
+		r.writeMutex.Lock()
+		defer r.writeMutex.Unlock()
+		r.addSegment(stub)
+	}
+	return err
+}
+
+// getLocalLimit returns the size of the newest segments, which stay on the disk. The cache takes the rest of the retention.
+func (h *History) getLocalLimit() int64 { return h.retentionBytes - h.storeCache.capacityBytes }
+
+// GetExcessBytes returns the size of the segments that UpdateStores has yet to drop, if it drops any.
+func (h *History) GetExcessBytes() (size int64) {
+	if len(h.stores.members) < h.stores.requiredCopies {
+		return 0
+	}
+	for _, local := range *h.localSegments.Load() {
+		size += local.getSize()
+	}
+	return max(0, size-h.getLocalLimit())
+}
+
+// dropSegments replaces the segments beyond getLocalLimit by stubs, oldest first.
+func (r *tieringRound) dropSegments() error {
+	segments, indexed, pruneLimit := *r.localSegments.Load(), r.ListIndexedRanges(), r.getPruneLimit()
+	for keptBytes := int64(0); len(segments) > 0; segments = segments[:len(segments)-1] {
+		if keptBytes += segments[len(segments)-1].getSize(); keptBytes > r.getLocalLimit() {
+			break
+		}
+	}
+	for _, expired := range segments {
+		heights := expired.getRange()
+		if expired.hasWithheld() || heights.Last > pruneLimit || !containsRange(indexed, heights) {
+			continue
+		}
+		var usable []BlockObject
+		var covered []interval.Range
+		for _, object := range r.objects {
+			if object.Heights.First <= heights.Last && heights.First <= object.Heights.Last && len(r.listHolders(object.Key)) >= r.stores.requiredCopies {
+				usable, covered = append(usable, object), append(covered, object.Heights)
+			}
+		}
+		if !containsRange(interval.Merge(covered), heights) {
+			continue
+		} else if !r.canContinue() {
+			return nil
+		}
+		for _, object := range usable {
+			if err := r.verifyObject(object, pruneLimit); err != nil {
+				return err
+			}
+		}
+		if err := r.removeIfVerified(expired); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeIfVerified deletes expired if each of its heights has a stub whose object the round has read back.
+func (r *tieringRound) removeIfVerified(expired *segment) error {
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	var verified []interval.Range
+	for _, stub := range *r.stubs.Load() {
+		if r.verifiedKeys[stub.object.Key] && !stub.hasWithheld() && stub.damage.Load() == nil {
+			stub.object.isLost.Store(false)
+			verified = append(verified, stub.getRange())
+		}
+	}
+	r.writeMutex.Lock()
+	isRedundant := r.GetGeneration() == r.tiering.generation && slices.Contains(r.listSegments(), expired) && containsRange(interval.Merge(verified), expired.getRange())
+	if isRedundant {
+		expired.isFinished.Store(true)
+	}
+	r.writeMutex.Unlock()
+	if !isRedundant {
+		return nil
+	}
+	if err := storage.RemoveIfExists(r.files, expired.getPath()); err != nil {
+		return err
+	}
+	return errors.Join(r.replaceSegment(expired), r.files.SyncDirectory(r.directory))
+}
+
+// adoptObjects writes stubs for the heights that only the stores have, newest first, since each proves the next.
+func (r *tieringRound) adoptObjects() error {
+	pruneLimit := r.getPruneLimit()
+	missing := interval.Subtract([]interval.Range{{First: 1, Last: pruneLimit}}, interval.Merge(r.listLocalRanges(), mergeRanges(*r.stubs.Load(), (*segment).getRange)))
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(r.tiering.listed))) {
+		object := r.tiering.listed[key]
+		if len(missing) == 0 || !r.canContinue() {
+			break
+		} else if object.isRejected || len(interval.Intersect(missing, []interval.Range{object.Heights})) == 0 ||
+			!object.isAncestor && r.FindAncestorID(object.Heights.Last) != object.BlockID {
+			continue
+		}
+		if err := r.verifyObject(object.BlockObject, pruneLimit); err != nil {
+			return err
+		} else if r.verifiedKeys[key] {
+			missing = interval.Subtract(missing, []interval.Range{object.Heights})
+			if err := r.ProveWithheld(); err != nil { // The stub may link to blocks below it.
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// scrubObject reads the next object from each store that lists it, if that is due.
+func (r *tieringRound) scrubObject() {
+	state := &r.tiering
+	if time.Now().Before(state.nextScrubAt) {
+		return
+	}
+	index := slices.IndexFunc(r.objects, func(object BlockObject) bool { return object.Key > state.scrubbedKey })
+	if index < 0 {
+		state.scrubbedKey, state.nextScrubAt = "", time.Now().Add(scrubPassInterval)
+		return
+	}
+	state.scrubbedKey = r.objects[index].Key
+	var size int64
+	for _, store := range r.stores.members {
+		if listedSize, isListed := store.sizes[state.scrubbedKey]; isListed && store.isListed {
+			r.readFromHolders([]*objectStore{store}, state.scrubbedKey, 1)
+			size += listedSize
+		}
+	}
+	state.nextScrubAt = time.Now().Add(time.Duration(size) * time.Second / scrubBytesPerSecond)
+}
+
+// markLostStubs marks the stubs whose object every store has been seen to lack. A silent store changes nothing.
+func (r *tieringRound) markLostStubs() {
+	isEveryStoreListed := !slices.ContainsFunc(r.stores.members, func(store *objectStore) bool { return !store.isListed })
+	for _, stub := range *r.stubs.Load() {
+		isHeld := slices.ContainsFunc(r.stores.members, func(store *objectStore) bool { return store.holdsObject(stub.object.Key) })
+		if isHeld || isEveryStoreListed {
+			stub.object.isLost.Store(!isHeld)
+		}
+	}
+}
