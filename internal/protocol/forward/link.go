@@ -99,9 +99,7 @@ func (f *Forwarder) followProposers() {
 	}
 	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt, f.pool.nextSendAt = nil, 0, 0, 0, 0
 	f.dropStreams(f.peers.GetNextRoles())
-	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool {
-		return !route.IsBatched || route.To != f.step.Self.ID || route.Stamp == 0
-	}) // A sealed batch takes the new route.
+	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !f.isSealed(route) }) // A sealed batch takes the new route.
 	f.relayBatches()
 }
 
@@ -169,7 +167,7 @@ func (f *Forwarder) sendPooled(isUrgent bool) {
 	f.sendSealed(to, racers)
 	if waitingCount > 0 && (isUrgent || waitingCount >= message.TransfersPerMessage || f.step.AwaitDeadline(l.nextSendAt)) {
 		window := min(max(proposerWindow/max(f.peers.GetRoles().SenderCount, 1), minWindow), maxWindow)
-		f.fillWindow(l, window, to, racers, to == f.step.Self.ID || f.verifier.IsOverBudget() || f.usesStream(to))
+		f.fillWindow(l, window, to, racers, to == f.step.Self.ID || f.usesStream(to))
 	}
 }
 
@@ -197,7 +195,10 @@ func (f *Forwarder) choosePoolRoute() (to chain.ValidatorID, racers []chain.Vali
 func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others []chain.ValidatorID, hasStream bool) {
 	size, overdueWindow := f.datagramLimits.getLimit(to), window/2
 	if hasStream {
-		size, overdueWindow = message.TransfersPerMessage, 1
+		size = message.TransfersPerMessage
+	}
+	if hasStream && l.windows[overdueClass] == 0 {
+		overdueWindow = 1 // The receiver has not stated its room.
 	}
 	for len(l.unacked)+len(l.sealed) < window {
 		hasRecent, _ := l.HasWaiting(f.step.Now)
@@ -211,7 +212,7 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 		}
 		batches, loose := f.splitEntries(entries)
 		for class, batch := range batches {
-			f.sealBatch(batch, ageClass(class))
+			f.sealBatch(batch, ageClass(class), hasStream)
 		}
 		f.sendSealed(to, others)
 		f.sendLoose(loose, to, others)

@@ -42,7 +42,8 @@ func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount]
 	return batches, loose
 }
 
-func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass) {
+// sealBatch fixes the transfers of a batch. Verdicts need a stream, so without one every validator verifies the batch.
+func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStream bool) {
 	if len(entries) == 0 {
 		return
 	}
@@ -51,8 +52,14 @@ func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass) {
 	for index, entry := range entries {
 		batch.transfers[index], entry.Route.IsBatched = entry.Transfer, true
 	}
-	batch.gathering = f.verifier.Gather(batch.transfers)
+	if hasStream {
+		batch.gathering = f.verifier.Gather(batch.transfers)
+	}
 	f.pool.sealed, f.pool.classSentAt[class] = append(f.pool.sealed, batch), f.step.Now
+}
+
+func (f *Forwarder) isSealed(route *mempool.Route) bool {
+	return route.IsBatched && route.To == f.step.Self.ID && route.Stamp != 0
 }
 
 // sendSealed sends each batch that has its verdicts to one peer, which may be this node, and copies of it to others.

@@ -22,9 +22,10 @@ const (
 type stream struct {
 	peer chain.ValidatorID
 	// isOpen says that peer has acknowledged the batch probeStamp. The last empty batch was sent at probedAt.
-	isOpen     bool
-	probeStamp uint64
-	probedAt   time.Duration
+	// hasFailed says that a batch has timed out since.
+	isOpen, hasFailed bool
+	probeStamp        uint64
+	probedAt          time.Duration
 }
 
 type streamList []*stream
@@ -44,22 +45,32 @@ func (l streamList) isOpen(peer chain.ValidatorID) bool {
 
 func (l streamList) noteAck(stamp uint64) {
 	for _, s := range l {
-		s.isOpen = s.isOpen || stamp == s.probeStamp
+		if stamp == s.probeStamp {
+			s.isOpen, s.hasFailed = true, false
+		}
 	}
 }
 
 // noteTimeout makes the pool use datagrams, which may still pass. A late acknowledgement of sent reopens the stream.
-func (l streamList) noteTimeout(sent packet) {
-	if s := l.find(sent.to); s != nil {
-		s.isOpen, s.probeStamp = false, sent.stamp
+func (l *streamList) noteTimeout(sent packet) {
+	s := l.findOrAdd(sent.to)
+	s.isOpen, s.hasFailed, s.probeStamp = false, true, sent.stamp
+}
+
+func (l *streamList) findOrAdd(peer chain.ValidatorID) *stream {
+	s := l.find(peer)
+	if s == nil {
+		s = &stream{peer: peer, probedAt: -probeInterval}
+		*l = append(*l, s)
 	}
+	return s
 }
 
 // prepareStreams probes the streams that the pool needs. Under load those include the ones of the next term, so
 // that its first batches wait for no handshake.
 func (f *Forwarder) prepareStreams() {
 	roles, next, tip := f.peers.GetRoles(), f.peers.GetNextRoles(), f.chain.GetTip()
-	isLoaded := tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
+	isLoaded := f.verifier.IsOverBudget() || tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
 	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 {
 		f.probeStreams(roles.Proposers)
 	}
@@ -73,12 +84,7 @@ func (f *Forwarder) probeStreams(slots []roster.Slot) {
 		if f.peers.IsSelf(slot) {
 			continue
 		}
-		s := f.streams.find(f.peers.GetID(slot))
-		if s == nil {
-			s = &stream{peer: f.peers.GetID(slot), probedAt: -probeInterval}
-			f.streams = append(f.streams, s)
-		}
-		if !s.isOpen && f.step.Now-s.probedAt >= probeInterval {
+		if s := f.streams.findOrAdd(f.peers.GetID(slot)); !s.isOpen && f.step.Now-s.probedAt >= probeInterval {
 			probe := message.Transfers{Stamp: f.step.NewStamp()}
 			s.probeStamp, s.probedAt = probe.Stamp, f.step.Now
 			f.step.SendLargePacket(s.peer, message.KindTransfers, probe.AppendEncoded)
@@ -96,7 +102,11 @@ func (f *Forwarder) dropStreams(next *proposer.Roles) {
 
 // usesStream reports whether the pool sends on its stream to peer. A racer that gets only copies acknowledges
 // none of them, so a race keeps to datagrams until all its streams are open, or it has a backlog.
+// Batches that need verdicts do not wait for a probe.
 func (f *Forwarder) usesStream(peer chain.ValidatorID) bool {
+	if s := f.streams.find(peer); f.verifier.IsOverBudget() && (s == nil || !s.hasFailed) {
+		return true
+	}
 	_, hasOverdue := f.pool.HasWaiting(f.step.Now)
 	isClosed := func(id chain.ValidatorID) bool { return id != f.step.Self.ID && !f.streams.isOpen(id) }
 	return slices.Contains(f.proposers, peer) && f.streams.isOpen(peer) && (hasOverdue || !slices.ContainsFunc(f.proposers, isClosed))
