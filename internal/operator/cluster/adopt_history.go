@@ -10,7 +10,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/platform/interval"
 )
 
 // AdoptHistory makes the chain record the IDs of the blocks at heights that the named node withholds. It
@@ -31,7 +30,7 @@ func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.
 		if current.Nodes = current.Filter(func(status NodeStatus) bool { return status.Name == name && status.IsServing() }); len(current.Nodes) == 0 {
 			return fmt.Errorf("no serving or drained node is called %s", name)
 		}
-		withheld := requested.Subtract(requested.Subtract(current.Nodes[0].Detail.WithheldRanges))
+		withheld := requested.Intersect(current.Nodes[0].Detail.WithheldRanges)
 		switch {
 		case len(withheld) == 0 && slices.Equal(requested.Subtract(current.Nodes[0].ListHeldHeights()), requested):
 			return fmt.Errorf("%s stores no block at heights %s", name, requested)
@@ -68,7 +67,7 @@ func (n *Network) copyDrainedHistory(ctx context.Context, name string, requested
 	defer endCommand()
 	archive := archives[0]
 	unserved := inventory.NewHeights(slices.Concat(current.ListMissingHeights(), current.GetArchiveSet().Discarded))
-	missing := requested.Subtract(requested.Subtract(unserved)).Subtract(archive.ListHeldHeights()).Subtract(archive.Detail.WithheldRanges)
+	missing := requested.Intersect(unserved).Subtract(archive.ListHeldHeights()).Subtract(archive.Detail.WithheldRanges)
 	anchors, err := n.listUnprovenAnchors(ctx, drained[0].Node, missing)
 	if err != nil || len(anchors) == 0 {
 		return archive.Name, err
@@ -86,7 +85,7 @@ func (n *Network) listUnprovenAnchors(ctx context.Context, source Node, missing 
 	if err != nil {
 		return nil, err
 	}
-	for _, heights := range missing.Subtract(inventory.NewHeights(mapSlice(gaps, func(gap interval.Range) client.HeightRange { return client.HeightRange(gap) }))) {
+	for _, heights := range missing.Subtract(inventory.FromIntervals(gaps)) {
 		if head, err := readIntactHead(ctx, sourceHost, source.Name, heights.Last); err != nil {
 			return nil, err
 		} else if head.Height >= heights.First {

@@ -43,7 +43,7 @@ func describeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(holders))
 	}
 	for _, node := range current.Filter(NodeStatus.IsServing) {
-		if withheld := missing.Subtract(missing.Subtract(node.Detail.WithheldRanges)); len(withheld) > 0 {
+		if withheld := missing.Intersect(node.Detail.WithheldRanges); len(withheld) > 0 {
 			return fmt.Sprintf("no node serves heights %s, but %s stores heights %s without a proof; see 'snownet adopt-history --help'", missing, node.Name, withheld)
 		}
 	}

@@ -238,7 +238,7 @@ func (n *Network) Discard(ctx context.Context, heights inventory.Heights, force 
 		} else if err != nil && !errors.Is(err, inventory.ErrMayBeHeld) {
 			return nil, err
 		}
-		if missing := heights.Subtract(heights.Subtract(current.ListMissingHeights())); !force {
+		if missing := heights.Intersect(current.ListMissingHeights()); !force {
 			if err := n.checkNoDrainedNodeHolds(ctx, current, missing); err != nil {
 				return nil, fmt.Errorf("%w. Run 'snownet up', which copies them to an archive node, or pass --force", err)
 			}

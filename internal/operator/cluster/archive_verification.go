@@ -8,11 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -40,7 +38,7 @@ var VerifyHistoryTask = host.Task[string, inventory.Heights]{
 		if err != nil {
 			return nil, err
 		}
-		intact := inventory.NewHeights(mapSlice(ranges, func(heights interval.Range) client.HeightRange { return client.HeightRange(heights) }))
+		intact := inventory.FromIntervals(ranges)
 		return inventory.AllHeights().Subtract(intact), nil
 	},
 }
@@ -70,7 +68,7 @@ func (g historyGaps) listDamagedHeights(status NodeStatus) inventory.Heights {
 	if _, isVerified := g[status.Name]; g != nil && !isVerified && status.Detail != nil && status.Detail.Archive {
 		return held
 	}
-	return held.Subtract(held.Subtract(g[status.Name]))
+	return held.Intersect(g[status.Name])
 }
 
 // excludeDamagedHeights returns a copy of current in which no node reports a height of its gaps.

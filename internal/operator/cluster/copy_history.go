@@ -176,7 +176,7 @@ func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archiv
 		if err != nil {
 			return err
 		}
-		held := inventory.AllHeights().Subtract(inventory.NewHeights(mapSlice(gaps, func(gap interval.Range) client.HeightRange { return client.HeightRange(gap) })))
+		held := inventory.AllHeights().Subtract(inventory.FromIntervals(gaps))
 		nextAnchors := n.listAnchors(ctx, source, archive, missing.Subtract(held))
 		if len(nextAnchors) == 0 || slices.EqualFunc(nextAnchors, anchors, func(a, b anchor) bool { return a.ID == b.ID }) {
 			return context.Cause(ctx)

@@ -10,10 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/history"
 )
@@ -101,13 +99,5 @@ func (l *Local) checkHistoryIsCopied(current *record, copies *inventory.Copies) 
 	if lineage.ReadVerdict(current.DataDirectory) != nil {
 		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, current.Name)
 	}
-	return copies.CheckCovers(current.Name, current.Archive, convertRanges(ranges))
-}
-
-func convertRanges(ranges []interval.Range) inventory.Heights {
-	var converted []client.HeightRange
-	for _, heights := range ranges {
-		converted = append(converted, client.HeightRange(heights))
-	}
-	return inventory.NewHeights(converted)
+	return copies.CheckCovers(current.Name, current.Archive, inventory.FromIntervals(ranges))
 }

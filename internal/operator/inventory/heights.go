@@ -1,13 +1,13 @@
 package inventory
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
@@ -21,23 +21,24 @@ const (
 type Heights []client.HeightRange
 
 // subtractRanges returns the heights of h that are in none of removed, which may overlap and be in any order.
-func (h Heights) subtractRanges(removed []client.HeightRange) (remaining Heights) {
-	removed = slices.SortedFunc(slices.Values(removed), func(a, b client.HeightRange) int { return cmp.Compare(a.First, b.First) })
-	for _, kept := range h {
-		for _, cut := range removed {
-			if cut.First > kept.Last || kept.First > kept.Last {
-				break
-			}
-			if cut.First > kept.First {
-				remaining = append(remaining, client.HeightRange{First: kept.First, Last: cut.First - 1})
-			}
-			kept.First = max(kept.First, min(cut.Last, kept.Last)+1)
-		}
-		if kept.First <= kept.Last {
-			remaining = append(remaining, kept)
-		}
+func (h Heights) subtractRanges(removed []client.HeightRange) Heights {
+	return FromIntervals(interval.Subtract(h.ToIntervals(), interval.Merge(Heights(removed).ToIntervals())))
+}
+
+// ToIntervals converts each range of h.
+func (h Heights) ToIntervals() (ranges []interval.Range) {
+	for _, heights := range h {
+		ranges = append(ranges, interval.Range(heights))
 	}
-	return remaining
+	return ranges
+}
+
+// FromIntervals is NewHeights for the ranges of a disk.
+func FromIntervals(ranges []interval.Range) (converted Heights) {
+	for _, heights := range interval.Intersect(interval.Merge(ranges), AllHeights().ToIntervals()) {
+		converted = append(converted, client.HeightRange(heights))
+	}
+	return converted
 }
 
 // AllHeights returns the set of every height that a block can have.
@@ -45,11 +46,14 @@ func AllHeights() Heights { return Heights{{First: 1, Last: maxHeight}} }
 
 // NewHeights returns the union of ranges, which may overlap and be in any order.
 func NewHeights(ranges []client.HeightRange) Heights {
-	return AllHeights().subtractRanges(AllHeights().subtractRanges(ranges))
+	return FromIntervals(Heights(ranges).ToIntervals())
 }
 
 // Subtract returns the heights of h that are not in removed.
 func (h Heights) Subtract(removed Heights) Heights { return h.subtractRanges(removed) }
+
+// Intersect returns the heights of h that are in other.
+func (h Heights) Intersect(other Heights) Heights { return h.Subtract(h.Subtract(other)) }
 
 // Contains reports whether height is in h.
 func (h Heights) Contains(height uint64) bool {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // Range is the accounts from First to Last, inclusive.
@@ -30,31 +32,13 @@ func NewPrefix(count int) Set {
 // Collect returns the set of accounts, which must be ascending.
 func Collect(accounts iter.Seq[uint32]) (set Set) {
 	for account := range accounts {
-		set = set.appendRange(Range{account, account})
+		set = interval.Append(set, Range{account, account})
 	}
 	return set
 }
 
-// appendRange adds a range that starts at or above the start of the last one. It may modify s.
-func (s Set) appendRange(added Range) Set {
-	if last := len(s) - 1; last >= 0 && uint64(added.First) <= uint64(s[last].Last)+1 {
-		s[last].Last = max(s[last].Last, added.Last)
-		return s
-	}
-	return append(s, added)
-}
-
 // Union returns the accounts that are in s or in other.
-func (s Set) Union(other Set) Set { return mergeRanges(slices.Concat(s, other)) }
-
-// mergeRanges sorts ranges in place.
-func mergeRanges(ranges []Range) (union Set) {
-	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	for _, added := range ranges {
-		union = union.appendRange(added)
-	}
-	return union
-}
+func (s Set) Union(other Set) Set { return interval.Merge(s, other) }
 
 // Parse reads comma-separated indexes and FIRST-LAST ranges, in any order. "" is the empty set.
 func Parse(text string) (set Set, err error) {
@@ -74,7 +58,7 @@ func Parse(text string) (set Set, err error) {
 		}
 		ranges = append(ranges, Range{uint32(first), uint32(last)})
 	}
-	return mergeRanges(ranges), nil
+	return interval.Merge(ranges), nil
 }
 
 func (s Set) String() string {
@@ -141,24 +125,7 @@ func (s Set) Contains(account uint32) bool {
 func (s Set) Overlaps(other Set) bool { return s.Subtract(other).Count() < s.Count() }
 
 // Subtract returns the accounts of s that are not in other.
-func (s Set) Subtract(other Set) (difference Set) {
-	for _, member := range s {
-		first := uint64(member.First)
-		for _, removed := range other[other.findRange(member.First):] {
-			if removed.First > member.Last {
-				break
-			}
-			if uint64(removed.First) > first {
-				difference = append(difference, Range{uint32(first), removed.First - 1})
-			}
-			first = uint64(removed.Last) + 1
-		}
-		if first <= uint64(member.Last) {
-			difference = append(difference, Range{uint32(first), member.Last})
-		}
-	}
-	return difference
-}
+func (s Set) Subtract(other Set) Set { return interval.Subtract(s, other) }
 
 // Slice returns the accounts at the positions from begin to end-1, counted in ascending order.
 func (s Set) Slice(begin, end int) (part Set) {
