@@ -65,12 +65,15 @@ func (v *messageVector) getAddress(index int) netip.AddrPort {
 
 // transferRange calls sendmmsg or recvmmsg for headers[start:end] and returns the number of
 // datagrams transferred. The call cannot block, so it bypasses the scheduler.
-func (v *messageVector) transferRange(trap, descriptor uintptr, start, end int) int {
-	count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&v.headers[start])), uintptr(end-start), unix.MSG_DONTWAIT, 0, 0)
-	if errno != 0 {
-		return 0
+func (v *messageVector) transferRange(trap, descriptor uintptr, start, end int) (int, syscall.Errno) {
+	for {
+		count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&v.headers[start])), uintptr(end-start), unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			return int(count), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
 	}
-	return int(count)
 }
 
 // packetSocket is the PacketSocket that takes one system call for each batch.
@@ -165,7 +168,8 @@ func (s *packetSocket) SendBatch(batch []Packet) (sentCount int) {
 
 func (s *packetSocket) flushOutgoing(descriptor uintptr) {
 	for start := 0; start < s.outgoingCount; {
-		count := s.outgoing.transferRange(unix.SYS_SENDMMSG, descriptor, start, s.outgoingCount)
+		// The error is that of one datagram, such as a full buffer or a missing route. The caller counts the skipped ones.
+		count, _ := s.outgoing.transferRange(unix.SYS_SENDMMSG, descriptor, start, s.outgoingCount)
 		s.sentCount += count
 		start += max(count, 1)
 	}
@@ -177,10 +181,15 @@ func (s *packetSocket) ReceiveBatches(bufferSize int, interval time.Duration, ha
 		incoming.setBuffer(index, batch[index].Data)
 	}
 	var count int
-	readSocket := func(descriptor uintptr) { count = incoming.transferRange(unix.SYS_RECVMMSG, descriptor, 0, BatchSize) }
+	var errno syscall.Errno
+	readSocket := func(descriptor uintptr) {
+		count, errno = incoming.transferRange(unix.SYS_RECVMMSG, descriptor, 0, BatchSize)
+	}
 	for {
 		if err := s.rawSocket.Control(readSocket); err != nil {
 			return err
+		} else if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOMEM && errno != unix.ENOBUFS { // A node must not stay deaf.
+			return os.NewSyscallError("recvmmsg", errno)
 		}
 		for index := range count {
 			batch[index] = Packet{incoming.getAddress(index), batch[index].Data[:incoming.headers[index].length]}

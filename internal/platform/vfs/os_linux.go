@@ -31,7 +31,7 @@ func (OS) GetFileID(path string) (FileID, error) {
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
 	}
-	if errors.Is(err, unix.ENOSYS) {
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // A seccomp filter returns the latter. A path gives EACCES.
 		return getInodeID(path)
 	} else if err != nil {
 		return FileID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
