@@ -135,6 +135,7 @@ type Status struct {
 	Reason      string `json:"reason" doc:"Why the node is not serving."`
 
 	Disagreement *Disagreement `json:"disagreement,omitempty" doc:"Present while the node is stalled at a block that it finds invalid."`
+	DisputedBy   string        `json:"disputed_by,omitempty" doc:"A peer that remembers votes which this node's disk lacks, and so keeps it from voting."`
 
 	AcceptedHeight  uint64 `json:"accepted_height"`
 	AcceptedBlockID string `json:"accepted_block_id"`

@@ -3,13 +3,11 @@ package node
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 func TestRestartedWitnessDisputesAnUndetectedRestore(t *testing.T) {
@@ -28,7 +26,7 @@ func TestRestartedWitnessDisputesAnUndetectedRestore(t *testing.T) {
 	witness.start()
 	restored.start()
 	status := restored.waitForStatus("it is disputed or votes", func(status client.Status) bool {
-		return status.Voting || strings.Contains(status.Reason, readiness.FormatDispute(witness.config.Name))
+		return status.Voting || status.DisputedBy == witness.config.Name
 	})
 	require.False(t, status.Voting)
 }

@@ -39,6 +39,7 @@ func (n *Node) GetStatus() client.Status {
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}
+	status.DisputedBy = report.engine.DisputedBy
 	if found := report.engine.Disagreement; found != nil {
 		status.Disagreement = &client.Disagreement{
 			Height: found.Height, BlockID: found.BlockID.String(), Proposer: found.Proposer,

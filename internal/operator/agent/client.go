@@ -22,11 +22,8 @@ import (
 	"rowena.example/snownet/internal/platform/httpclient"
 )
 
-const (
-	// idleConnectionCount lets overlapping operations, as in a churn, reuse their connections to a host.
-	idleConnectionCount = 4
-	maxErrorSize        = 4 << 10
-)
+// idleConnectionCount lets overlapping operations, as in a churn, reuse their connections to a host.
+const idleConnectionCount = 4
 
 // ErrOtherAPIVersion is the error for every call to an agent that serves another version of the API.
 var ErrOtherAPIVersion = errors.New("the agent has another API version: restart it with this snownet binary, which leaves its validators running (see docs/upgrade.md)")
@@ -211,10 +208,5 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if response.StatusCode == http.StatusNotFound {
 		return nil, ErrOtherAPIVersion
 	}
-	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-	text := strings.TrimSpace(string(message))
-	if details, isOtherNetwork := strings.CutPrefix(text, host.ErrOtherNetwork.Error()); isOtherNetwork {
-		return nil, fmt.Errorf("%w%s", host.ErrOtherNetwork, details)
-	}
-	return nil, errors.New(text)
+	return nil, readError(response)
 }

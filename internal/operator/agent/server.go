@@ -9,7 +9,7 @@
 //	GET  /v2/files/KIND/HASH    host.Host.ReadFile
 //	PUT  /v2/files/KIND/HASH    host.Host.WriteFile
 //
-// A failed call has a status other than 200 and its message as the body. The Snownet-Genesis
+// A failed call has a status other than 200 and its message as the body, and may name its cause in Snownet-Cause. The Snownet-Genesis
 // header names the caller's network, and an agent that holds another network refuses the call. The
 // Snownet-Host header names a host ID, and an agent with another one answers 412 with its own. No
 // call carries a command, a program or a path.
@@ -187,7 +187,7 @@ func (s *Server) buildHandler() http.Handler {
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.checkCallerNetwork(request.Header.Get(genesisHeader)); err != nil {
-			http.Error(writer, err.Error(), http.StatusConflict)
+			writeError(writer, err, http.StatusConflict)
 			return
 		}
 		if expectedID := request.Header.Get(hostIDHeader); expectedID != "" && s.hostID != "" && expectedID != s.hostID {
@@ -272,7 +272,7 @@ func newJSONHandler[Request, Response any](maxSize int64, call func(context.Cont
 		}
 		response, err := call(request.Context(), argument)
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			writeError(writer, err, http.StatusUnprocessableEntity)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -289,7 +289,7 @@ func (s *Server) newInputTaskHandler(task host.AnyTask) http.HandlerFunc {
 			response, err = s.local.RunInputTask(request.Context(), task, bytes.Clone(line), input)
 		}
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			writeError(writer, err, http.StatusUnprocessableEntity)
 			return
 		}
 		// With a known length, the caller gets the whole response even if the rest of its input is refused.
@@ -306,7 +306,7 @@ func newFileHandler(handle func(http.ResponseWriter, *http.Request, host.File) e
 			err = handle(writer, request, file)
 		}
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			writeError(writer, err, http.StatusUnprocessableEntity)
 		}
 	}
 }

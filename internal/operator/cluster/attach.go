@@ -134,7 +134,7 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 				continue
 			}
 			// A node that moved during creation also has a copy that never ran, and a replaced one a superseded copy.
-			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.Reason == host.ReasonStoppedByOperator {
+			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.StopCause == inventory.StoppedByOperator {
 				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name })
 				current.Nodes = append(current.Nodes, existing.buildAttachedEntry(record, report))
 				chosenReports[report.Name] = report

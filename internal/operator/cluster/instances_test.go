@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -107,7 +108,7 @@ func TestNodesOfAHostThatWasUnmountedDuringDownStayStopped(t *testing.T) {
 	unmounted.stop()
 	require.NoError(t, errors.Join(os.RemoveAll(rootDirectory), os.Rename(diskDirectory, rootDirectory)))
 	unmounted.serve(t)
-	require.Equal(t, host.ReasonStoppedByOperator, getStatuses(t, network)[0].Reason)
+	require.Equal(t, inventory.StoppedByOperator, getStatuses(t, network)[0].StopCause)
 
 	runUp(t, network)
 	crashedPID = getStatuses(t, network)[0].PID

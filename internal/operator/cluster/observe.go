@@ -198,7 +198,7 @@ func mergeHostReports(environment process.Environment, entries []nodeEntry, repo
 func mergeHostReport(s *NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
 	s.LinkFaults, s.DeletionAnnounced, s.WasStarted = report.LinkFaults, report.DeletionAnnounced, report.WasStarted
-	s.ReleaseStartedAtUnixMs = report.ReleaseStartedAtUnixMs
+	s.ReleaseStartedAtUnixMs, s.StopCause = report.ReleaseStartedAtUnixMs, report.StopCause
 	// An operator with another directory may have promoted or drained the node.
 	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == inventory.Active {
 		s.State = inventory.Draining

@@ -183,7 +183,7 @@ func checkPeerProtocol(target host.Release, descriptions map[string]host.Descrip
 	})) > len(runningNodes)
 	for _, node := range nodes {
 		running, isKnown := descriptions[node.Host].FindRelease(node.Release)
-		if isKnown && !node.DataLost && node.Reason != host.ReasonNeverStarted {
+		if isKnown && !node.DataLost && node.StopCause != inventory.NeverStarted {
 			if err := host.CheckDowngrade(node.Name, running, target); err != nil {
 				return err
 			}

@@ -214,7 +214,7 @@ func (n *Network) uninstallHosts(ctx context.Context, group hostGroup, force boo
 			})
 			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
 			err := target.UninstallDrained(ctx, conditions)
-			if host.IsUndeletable(err) {
+			if errors.Is(err, host.ErrUndeletable) {
 				n.ReportProgress("the network's files remain on host %s: %v. Delete them before its agent runs on a writable disk, or it starts those nodes again", address, err)
 				err = nil
 			}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
@@ -35,7 +34,7 @@ func (r *rollout) listUnprovenNodes(current inventory.Inventory, batch []string)
 
 // hasInjectedFault reports whether the node is out of service for a cause other than its release.
 func hasInjectedFault(status NodeStatus) bool {
-	return status.Paused || status.HasNetworkFault() || status.HostUnreachable || status.Reason == host.ReasonStoppedByOperator
+	return status.Paused || status.HasNetworkFault() || status.HostUnreachable || status.StopCause == inventory.StoppedByOperator
 }
 
 // waitForDigestChecks waits until the named nodes have checked the digests of blocks that they executed

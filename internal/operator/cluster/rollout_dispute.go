@@ -2,11 +2,9 @@ package cluster
 
 import (
 	"slices"
-	"strings"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 // mayResumeHaltedChain reports whether the rollout is a rollback, and the chain is halted by a disagreement
@@ -18,9 +16,8 @@ func (r *rollout) mayResumeHaltedChain(current inventory.Inventory) bool {
 // hasPendingClaimant reports whether a stalled node is disputed by one whose release the rollout has yet to change.
 func (r *rollout) hasPendingClaimant(current inventory.Inventory) bool {
 	return slices.ContainsFunc(current.Filter(r.isPending), func(claimant NodeStatus) bool {
-		prefix := readiness.FormatDispute(claimant.Name)
 		return claimant.Release != r.Release && slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
-			return status.Health == client.HealthStalled && strings.HasPrefix(status.Reason, prefix)
+			return status.Health == client.HealthStalled && status.Detail.DisputedBy == claimant.Name
 		})
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 func TestOnlyARollbackOfTheClaimantProceedsThroughADispute(t *testing.T) {
@@ -19,7 +18,7 @@ func TestOnlyARollbackOfTheClaimantProceedsThroughADispute(t *testing.T) {
 		for index := range current.Nodes {
 			detail := &client.Status{Health: client.HealthStalled, Member: true, RosterSize: 10, Release: "canary", Voting: true}
 			if index >= len(canaryNames) {
-				detail.Release, detail.Voting, detail.Reason = "default", false, readiness.FormatDispute(claimantName)
+				detail.Release, detail.Voting, detail.DisputedBy = "default", false, claimantName
 			}
 			current.Nodes[index] = NodeStatus{Node: inventory.Node{Name: fmt.Sprint("n", index), State: inventory.Active}, PID: 1, Release: detail.Release}
 			current.Nodes[index].SetDetail(detail)

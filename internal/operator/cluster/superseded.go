@@ -56,7 +56,7 @@ func (n *Network) stopCopies(ctx context.Context, copies []nodeCopy) error {
 	}
 	namesByHost := map[string][]string{}
 	for _, found := range copies {
-		if !found.Drained && found.Reason != host.ReasonStoppedByOperator {
+		if !found.Drained && found.StopCause != inventory.StoppedByOperator {
 			namesByHost[found.address] = append(namesByHost[found.address], found.Name)
 		}
 	}

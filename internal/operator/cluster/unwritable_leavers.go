@@ -8,8 +8,6 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 )
 
-const unwritableReason = "its host cannot write its files"
-
 // markUnwritableLeavers sets Unmanaged for those of leavers whose host can store no instruction, so that
 // they are announced on the other hosts and asked through their API.
 func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatus) error {
@@ -25,7 +23,7 @@ func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatu
 	})
 	for index, leaver := range leavers {
 		if slices.Contains(unwritableByHost[leaver.Host], leaver.Name) {
-			leavers[index].Unmanaged, leavers[index].Reason = true, unwritableReason
+			leavers[index].Unmanaged, leavers[index].IsUnwritable, leavers[index].Reason = true, true, "its host cannot write its files"
 		}
 	}
 	return nil
@@ -34,7 +32,7 @@ func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatu
 // retireUnwritableLeavers stops those of leavers that markUnwritableLeavers has marked. If a host
 // cannot record that, its nodes have NodeStatus.MissedDrain.
 func (n *Network) retireUnwritableLeavers(ctx context.Context, leavers []NodeStatus) {
-	names := inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool { return status.Reason == unwritableReason }))
+	names := inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool { return status.IsUnwritable }))
 	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: names}); err != nil {
 		n.ReportProgress("%v. Repeat the drain once that disk is writable", err)
 	}

@@ -173,7 +173,7 @@ type nodeStarter struct {
 func (s nodeStarter) startNodes(ctx context.Context, statuses []NodeStatus) (attempted bool, err error) {
 	namesByAction := map[host.Action][]string{}
 	for _, status := range statuses {
-		if !s.isStarted[status.Name] && s.wasRunning[status.Name] && status.PID == 0 && status.Reason == host.ReasonProcessGone {
+		if !s.isStarted[status.Name] && s.wasRunning[status.Name] && status.PID == 0 && status.StopCause == inventory.ProcessGone {
 			// The node may have been about to exit for a stop whose command was interrupted.
 			s.attemptCounts[status.Name], s.wasRunning[status.Name] = 0, false
 		}

@@ -100,7 +100,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	if err := l.writeConfig(created, config); err != nil {
 		return nil, err
 	}
-	if err := created.write(); err != nil {
+	if err := created.create(); err != nil {
 		return nil, err
 	}
 	return created, l.writeBinding(created)

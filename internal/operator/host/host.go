@@ -31,6 +31,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -235,7 +236,8 @@ type NodeStatus struct {
 	// LastStop is the same for all nodes of the host.
 	LastStop NetworkStop `json:"last_stop,omitzero"`
 	// LinkFaults describes each link fault.
-	LinkFaults []string `json:"link_faults,omitempty"`
+	LinkFaults []string            `json:"link_faults,omitempty"`
+	StopCause  inventory.StopCause `json:"stop_cause,omitempty"`
 	// Detail is the node's own report. If it is nil, Reason says why.
 	Detail *client.Status `json:"detail,omitempty"`
 	Reason string         `json:"reason,omitempty"`

@@ -35,7 +35,7 @@ type UninstallConditions struct {
 // checkDrained returns an error unless each of statuses is stopped, and has drained or has never run.
 func (c UninstallConditions) checkDrained(statuses []NodeStatus) error {
 	for _, status := range statuses {
-		if status.PID != 0 || !status.Drained && status.Reason != ReasonNeverStarted && !slices.Contains(c.DrainedNames, status.Name) {
+		if status.PID != 0 || !status.Drained && status.StopCause != inventory.NeverStarted && !slices.Contains(c.DrainedNames, status.Name) {
 			return fmt.Errorf("%w: the host holds %s, which has not drained", inventory.ErrHistory, status.Name)
 		}
 	}

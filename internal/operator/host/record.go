@@ -212,7 +212,16 @@ func (l *Local) SetMinBackfillHeight(ctx context.Context, name string, height ui
 
 func (r *record) getPath(name string) string { return filepath.Join(r.directory, name) }
 
+// write replaces the record. It fails if that has been deleted or unmounted since it was read, because a
+// record without the node's other files could neither start nor be created again.
 func (r *record) write() error {
+	if _, err := os.Stat(r.getPath(recordFileName)); err != nil {
+		return err
+	}
+	return r.create()
+}
+
+func (r *record) create() error {
 	return statefile.WriteJSONReserved(r.environment.Files, r.getPath(recordFileName), r)
 }
 

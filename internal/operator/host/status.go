@@ -29,13 +29,6 @@ const (
 
 var errCopy = errors.New("a node of another directory, such as a copy of this one")
 
-// Some values of NodeStatus.Reason.
-const (
-	ReasonNeverStarted      = "never started"
-	ReasonStoppedByOperator = "stopped by an operator"
-	ReasonProcessGone       = "the process is gone"
-)
-
 // GetStatus implements Host.
 func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeStatus, error) {
 	names, err := l.resolveNames(request.Names)
@@ -82,7 +75,8 @@ func (l *Local) recheckExit(ctx context.Context, status *NodeStatus) {
 	defer cancel()
 	err := l.runNodeLocked(ctx, status.Name, func(latest *record) error {
 		if !latest.ShouldRun || !latest.isAlive() && latest.applyStopMarker() {
-			status.Drained, status.Reason = latest.hasDrained(), latest.explainExit()
+			status.Drained = latest.hasDrained()
+			status.StopCause, status.Reason = latest.explainExit()
 		}
 		return nil
 	})
@@ -101,7 +95,8 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 	case process.Unknown:
 		status.PID, status.Reason = current.Process.PID, err.Error()
 	case process.Exited:
-		status.Drained, status.Reason = current.hasDrained(), current.explainExit()
+		status.Drained = current.hasDrained()
+		status.StopCause, status.Reason = current.explainExit()
 		found := l.inspectDisk(current)
 		status.Disk, status.DataLost = found.Classification, status.WasStarted && found.IsEmpty
 		if err := found.checkUsable(); err != nil && !status.Drained {
@@ -125,16 +120,16 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 	return status
 }
 
-func (r *record) explainExit() string {
+func (r *record) explainExit() (_ inventory.StopCause, reason string) {
 	switch {
 	case r.hasDrained():
-		return "drained"
+		return inventory.LeftRoster, "drained"
 	case r.StartFailure != "":
-		return fmt.Sprintf("could not start: %.*s", maxReasonLength, r.StartFailure)
+		return inventory.StartFailed, fmt.Sprintf("could not start: %.*s", maxReasonLength, r.StartFailure)
 	case r.Process.PID == 0:
-		return ReasonNeverStarted
+		return inventory.NeverStarted, "never started"
 	case !r.ShouldRun:
-		return ReasonStoppedByOperator
+		return inventory.StoppedByOperator, "stopped by an operator"
 	}
 	// A fatal error is the last line of the output, and a Go crash report begins with its cause.
 	output, _ := readFileRange(r.getPath(outputFileName), 0, 1<<16)
@@ -146,9 +141,9 @@ func (r *record) explainExit() string {
 		}
 	}
 	if cause = strings.TrimSpace(cause); cause == "" {
-		return ReasonProcessGone
+		return inventory.ProcessGone, "the process is gone"
 	}
-	return fmt.Sprintf("exited: %.*s", maxReasonLength, cause)
+	return inventory.ExitedWithError, fmt.Sprintf("exited: %.*s", maxReasonLength, cause)
 }
 
 // requestStatus asks the process on the node's API port. The error matches inventory.ErrOtherNode

@@ -55,7 +55,8 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 		if attempted = needsStart(current) && !current.applyStopMarker(); !attempted {
 			return nil
 		}
-		logger.Warn("starting a node that should run", "node", name, "reason", current.explainExit())
+		_, reason := current.explainExit()
+		logger.Warn("starting a node that should run", "node", name, "reason", reason)
 		err := l.startNode(ctx, current, ActionRequest{})
 		if errors.Is(err, ErrObsoleteRelease) || errors.Is(err, errReplacedBinary) { // Only an operator can resolve it, so the status must show it.
 			current.StartFailure = err.Error()

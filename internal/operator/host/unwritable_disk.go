@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -47,8 +46,8 @@ var ListUnwritableTask = Task[[]string, []string]{Name: "list-unwritable", Run: 
 	return unwritable, err
 }}
 
-// undeletableText identifies the error of markUndeletable, since an agent passes on only an error's text.
-const undeletableText = "its nodes have drained, but its disk is not writable"
+// ErrUndeletable means that Host.UninstallDrained has failed only because the disk takes no write.
+var ErrUndeletable = errors.New("its nodes have drained, but its disk is not writable")
 
 // markUndeletable marks err, the result of a deletion whose preconditions held, if no node of statuses is writable.
 func (l *Local) markUndeletable(ctx context.Context, statuses []NodeStatus, err error) error {
@@ -60,10 +59,5 @@ func (l *Local) markUndeletable(ctx context.Context, statuses []NodeStatus, err 
 			return err
 		}
 	}
-	return fmt.Errorf("%s: %w", undeletableText, err)
-}
-
-// IsUndeletable reports whether Host.UninstallDrained has failed with err only because the disk takes no write.
-func IsUndeletable(err error) bool {
-	return err != nil && strings.Contains(err.Error(), undeletableText)
+	return fmt.Errorf("%w: %w", ErrUndeletable, err)
 }

@@ -75,6 +75,19 @@ const (
 	IntentUnknown Intent = "unknown"
 )
 
+// StopCause says why a node's process does not run. It is empty if the process runs, or its host gave no report.
+type StopCause string
+
+// ProcessGone stands for an exit without output, such as that after a signal, and ExitedWithError for any other.
+const (
+	NeverStarted      StopCause = "never_started"
+	StartFailed       StopCause = "start_failed"
+	StoppedByOperator StopCause = "stopped_by_operator"
+	LeftRoster        StopCause = "left_roster"
+	ProcessGone       StopCause = "process_gone"
+	ExitedWithError   StopCause = "exited_with_error"
+)
+
 // NodeStatus is what is known about one node now.
 type NodeStatus struct {
 	Node
@@ -107,6 +120,10 @@ type NodeStatus struct {
 	// Detail is the node's own report, or nil if it gave none.
 	Detail *client.Status `json:"detail,omitempty"`
 
+	// StopCause is what code decides on. Reason is only for people.
+	StopCause StopCause `json:"-"`
+	// IsUnwritable means that the node's host can store no instruction for it. Only a drain finds that out.
+	IsUnwritable bool `json:"-"`
 	// InEarlierEpoch means that a recovery may have dropped the node's blocks. MarkEarlierEpochs sets it.
 	InEarlierEpoch bool `json:"-"`
 	// WasStarted means that the node's host has started it at least once.

@@ -46,6 +46,8 @@ type Status struct {
 	// NeedsNewKey reports that a quorum remembers votes which the log lacks. The driver must replace
 	// the ValidatorID and start a new Engine.
 	NeedsNewKey bool
+	// DisputedBy is readiness.Gates.GetClaimant.
+	DisputedBy string
 	// CanExit reports that a BeginDrain or BeginShutdown has finished.
 	CanExit bool
 
@@ -110,7 +112,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	networkHeight, _ := e.gates.GetNetworkHead()
 	status := Status{
 		ServesReads: e.gates.GetPhase() == readiness.Ready && !isHalted && now-e.step.Now <= readiness.PauseThreshold,
-		Member:      e.peers.IsMember(height + 1), NeedsNewKey: e.gates.NeedsNewKey(),
+		Member:      e.peers.IsMember(height + 1), NeedsNewKey: e.gates.NeedsNewKey(), DisputedBy: e.gates.GetClaimant(),
 		CanExit: e.membership.HasFinished(now) && e.forwarder.HasFinished() || isHalted && e.membership.GetMode() == membership.ShuttingDown,
 
 		DurableHeight: height, DecidedHeight: e.chain.GetRoot().Height, NetworkHeight: max(networkHeight, height), Lag: e.gates.GetLag(now),

@@ -257,18 +257,21 @@ func (g *Gates) holdsWitnessedChain() bool {
 	return tipHeight >= g.votingHeight && (!g.isDiskUnverified || knowsLocks || g.step.AwaitDeadline(disk.lockDeadline))
 }
 
-// FormatDispute returns the prefix of the health reason of a node whose log claimantName disputes.
-func FormatDispute(claimantName string) string {
-	return claimantName + " remembers votes that this disk lacks"
+// GetClaimant returns the name of the peer whose memory of lost votes keeps the node from voting, or "".
+func (g *Gates) GetClaimant() string {
+	if !g.mayRepeatLostVote() {
+		return ""
+	}
+	return g.getPeerName(g.disk.sequenceClaims.getHighest().from)
 }
 
 // DescribeDiskWait names the cause and the remedy if doubt about its disk keeps the node from voting, or returns "".
 func (g *Gates) DescribeDiskWait() string {
 	switch highest := g.heightClaims.getHighest(); {
 	case g.mayRepeatLostVote():
-		return fmt.Sprintf("%s; the node votes again once the others have accepted %d more blocks. "+
+		return fmt.Sprintf("%s remembers votes that this disk lacks; the node votes again once the others have accepted %d more blocks. "+
 			"If they cannot, roll back that peer's release if it is faulty, or else run `snownet recover --force`",
-			FormatDispute(g.getPeerName(g.disk.sequenceClaims.getHighest().from)), g.step.Parameters.Depth)
+			g.GetClaimant(), g.step.Parameters.Depth)
 	case len(g.heightClaims) == 1 && !g.CanVote() && highest.value > g.chain.GetTip().Height && g.step.Now-highest.receivedAt > reportLifetime:
 		return fmt.Sprintf("%s reported height %d and no longer answers; start it or, if its disk is gone, restart this node", g.getPeerName(highest.from), highest.value)
 	case g.phase != CheckingDisk || g.IsFarBehind() || g.step.Now-g.startedAt < witnessTimeout:
