@@ -22,6 +22,8 @@ const (
 	// settleTimeout is how long the nodes get after a remedy.
 	settleTimeout   = 20 * time.Second
 	maxRemedyRounds = 8
+	// No eviction leaves a smaller roster than this.
+	minEvictingRosterSize = 3
 )
 
 // networkStatus is the part of 'snownet status --json' that decides the remedies.
@@ -76,7 +78,7 @@ func (w *world) findHealthProblem() error {
 		position, _ := getHeadPosition(status)
 		if status.Health != client.HealthServing || !status.Voting || isFaulty(candidate.release) || position.Epoch != w.chain.getEpoch() {
 			return fmt.Errorf("%s is %q on release %s in epoch %d, voting: %t: %s", candidate.config.Name, status.Health, candidate.release, position.Epoch, status.Voting, status.Reason)
-		} else if status.RosterSize != len(running) {
+		} else if status.RosterSize != len(running) && status.RosterSize > minEvictingRosterSize {
 			return fmt.Errorf("%d nodes run, but the roster of %s has %d", len(running), status.Name, status.RosterSize)
 		} else if position.Height > w.chain.getHeight()+w.depth && !w.blocks.lost.Contains(w.chain.getHeight()+1) {
 			return fmt.Errorf("no node serves block %d", w.chain.getHeight()+1)
@@ -170,6 +172,9 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	}
 	w.adoptUnavailableDisks(status, run)
 	isUp := run("up", "--timeout=30s")
+	if round > 0 && w.hostCount > 0 && !w.hasOutdatedHosts(w.operators[1]) { // Only its directory lists a node that it has added but not started.
+		w.startCommand(w.operators[1], "up", "--timeout=10s").wait()
+	}
 	status = w.readStatus()
 	hasQuorum := len(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthServing })) > 0
 	if episode := w.getEpisode(); !hasQuorum && (episode.hasRecovery || episode.destroyedDiskCount > 0) {
