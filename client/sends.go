@@ -10,7 +10,7 @@ import (
 const (
 	// maxUnanswered bounds a stream's transfers, and the sends of one step. maxUnansweredBacklog
 	// bounds its old ones, which an urgent one may have to wait behind: under 100 ms of a node's work.
-	maxUnanswered        = 1 << 13
+	maxUnanswered        = 1 << 14
 	maxUnansweredBacklog = 1 << 10
 	// backlogReserve further old transfers may be sent for accounts that have fewer than
 	// backlogReservePerAccount on the stream, so that one account cannot exclude the others.

@@ -132,7 +132,7 @@ func TestLookaheadOfManyAccountsLeavesRoomForOtherAccounts(t *testing.T) {
 		for nonce := uint64(nextNonce + 100); h.Submit(newTransfer(account, nonce), 0) == nil; nonce++ {
 		}
 	}
-	require.Greater(t, h.CountPending(), 12_000)
+	require.Greater(t, h.CountPending(), 24_000)
 	for index := range uint64(1000) {
 		require.NoError(t, h.Submit(newTransfer(accountCount, 2*index+1), overdueAge), "nonces that alternate between two nodes")
 	}
@@ -148,7 +148,7 @@ func TestAccountsThatUseUpTheirGapsElsewhereLeaveRoomForConsecutiveNonces(t *tes
 		h.submitSparse(account, 1<<20)
 		h.useGaps(t, account, ledger.MaxAccountGaps)
 	}
-	require.Greater(t, h.CountPending(), 14_300)
+	require.Greater(t, h.CountPending(), 28_600)
 	for index := range uint64(600) {
 		require.NoError(t, h.Submit(newTransfer(accountCount, index), overdueAge))
 	}

@@ -15,9 +15,10 @@ import (
 
 const (
 	// MaxPending caps the transfers that clients have submitted to one validator. Past it, they are told to retry.
-	MaxPending = 8192
+	// That is 4 MB, and 25,000 transfers a second for the 650 ms that a decision takes at most without a backlog.
+	MaxPending = 16384
 	// MaxPooled caps the transfers that a validator holds for its peers. Past it, they keep theirs.
-	MaxPooled = 32768
+	MaxPooled = 2 * MaxPending
 	// OverdueAge is the age from which a transfer can no longer be answered within the promised 2 s.
 	OverdueAge = 1500 * time.Millisecond
 

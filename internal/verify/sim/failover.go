@@ -22,7 +22,7 @@ const (
 	// Resends earn resendRatio tokens for each answer, and minResendRate a second.
 	resendRatio, minResendRate = 1.0 / 8, 16
 	// A node holds at most maxHeldCount transfers, and maxHeldBacklog that were older than urgentAge when sent.
-	maxHeldCount, maxHeldBacklog, urgentAge = 8192, 1024, promisedLatency / 2
+	maxHeldCount, maxHeldBacklog, urgentAge = 16384, 1024, promisedLatency / 2
 	// After a refusal a node gets as many transfers as it held, plus probeCount, which doubles every probeInterval.
 	probeCount, probeInterval = 4, 100 * time.Millisecond
 )
