@@ -8,3 +8,24 @@ Latencies are p50/p99/slowest in ms. Every run has a new seed, 1,000,000 account
 **Question.** One machine shows CPU costs, but with at most 100 validators it runs neither the relay's trees between machines, nor staggered sampled rounds, nor collectors at their real load, and
 it has no hypervisor or tunnel on each core. With those, what rate do large blocks, verdicts and chunks carry, which machine sets the pace above it, and what does release 3 carry on the same machines?
 150 machines are the fewest with four validators each and sampled evidence, with room for a tenth to fail.
+
+The machines were Zen 5 with AVX-512 IFMA. Each row is one run of 8 to 20 s, in this order on one chain, of `59cd5492`. The runs at 5,000/s, and the steady ones at 30,000/s and 50,000/s, were audited. No replay saw a wrong answer.
+
+| Run | This build | Median machine busy | Release 3 |
+| --- | --- | --- | --- |
+| 5,000/s, the first 4 s | 220/595/671 | | 273/423/587 |
+| 5,000/s | 174/266/524 | 43% | 261/383/539, 46% |
+| 15,000/s | 244/411/635 | | 513/1,041/1,547 |
+| 30,000/s | 345/586/785 | 53% | Carries 12,400 of 25,000/s |
+| 50,000/s from idle | **Carries 20,300/s,** with 6 demotions; the audit fails P3 | 63% in the first 3 s, then 78% | |
+| 75,000/s | **Carries 20,200/s,** with 13 demotions | | |
+| 30,000/s, the proposer's machine paused for 5 s | 357/1,755/**3,773** | | |
+| A fifth of the machines paused for 5 s | 345/**1,140**/1,982 | | |
+| A tenth killed for 5 s | 345/739/1,302 | | |
+| A fifth with 200 ms of delay and 5% loss | 1,473/**9,044**/**13,897** | | |
+| `--recheck 0.2` | 349/687/1,397 | | |
+
+A profile of all machines in the collapse at 50,000/s showed two costs that one machine hides. Page faults took 12% of a core, since the first touch of a page goes to the hypervisor. And
+the nonces of hot accounts took 15%: overload reorders them, which makes every validator's execution slower, which deepens the overload. The tunnel took 10%.
+
+The collapse's hop traces were lost, because I released the machines before checking that the operator's files had been copied.
