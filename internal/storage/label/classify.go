@@ -82,7 +82,7 @@ func classifyPart(expected Label, part Part) (reason Reason, description string)
 	case part.Err != nil:
 		return Unreadable, fmt.Sprintf("%v: mount its disk, or repair what cannot be read", part.Err)
 	case found == nil && part.HasFiles:
-		return Unlabeled, part.Path + " has files but no label: put the node's own directory there"
+		return Unlabeled, part.Path + " has files but no label, so its disk may be unmounted: mount it, or put the node's own directory there"
 	case found == nil:
 		return Missing, part.Path + " has no label, so its disk may be unmounted: mount it"
 	case found.GenesisHash != expected.GenesisHash:
