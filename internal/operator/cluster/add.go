@@ -191,6 +191,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveye
 		}
 		current.Settings.mergeChanges(surveyed)
 		placer := newPlacer(current.excludeRetiringHosts(locations), current.Nodes)
+		addedCount := options.Count - len(names)
 		for len(names) < options.Count {
 			chosen, found := placer.placeNode(options.Site)
 			if !found {
@@ -200,7 +201,7 @@ func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveye
 				Node: Node{Site: chosen.site, Host: chosen.host, Archive: options.Archive}, FirstRelease: options.Release, Owner: owner,
 			}))
 		}
-		return nil
+		return current.checkMemory(locations, genesis.AccountCount, addedCount)
 	})
 	return names, err
 }

@@ -116,6 +116,8 @@ func (n *Network) createNetwork(ctx context.Context, options UpOptions, register
 	n.reportHostFailures(failures)
 	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), current.placeGenesisNodes(locations, options)); err != nil {
 		return err
+	} else if err := current.checkMemory(locations, options.GetAccountCount(), len(current.Nodes)); err != nil {
+		return err
 	}
 	n.ReportProgress("creating %s in %s, and %d accounts", FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
 	if err := n.writeGenesis(current, options); err != nil {

@@ -23,7 +23,7 @@ const (
 	DefaultBalance      = 1_000_000_000
 	DefaultMinReady     = 0.98
 
-	maxAccountCount    = 20_000_000
+	maxAccountCount    = 200_000_000
 	maxSiteCount       = 64
 	maxRoundTrip       = 2 * time.Second
 	maxReceiveInterval = 20 * time.Millisecond

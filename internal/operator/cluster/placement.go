@@ -13,7 +13,11 @@ import (
 )
 
 // location is where a node can be created. A one-machine network has one in each site.
-type location struct{ host, site string }
+type location struct {
+	host, site string
+	// memoryBytes is that of the host, or 0 if it is unknown.
+	memoryBytes uint64
+}
 
 // surveyHosts describes every host, and returns the locations that can run release and the
 // reason why each other host cannot. It updates current with the sites of hosts that answer for the
@@ -37,7 +41,9 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 	}
 	var locations []location
 	if len(current.Hosts) == 0 && canRun(inventory.LocalHost) {
-		locations = mapSlice(current.Settings.Sites, func(site string) location { return location{inventory.LocalHost, site} })
+		locations = mapSlice(current.Settings.Sites, func(site string) location {
+			return location{inventory.LocalHost, site, descriptions[inventory.LocalHost].MemoryBytes}
+		})
 	}
 	for index := range current.Hosts {
 		record := &current.Hosts[index]
@@ -50,7 +56,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 			}
 		}
 		if canRun(record.Address) {
-			locations = append(locations, location{record.Address, record.Site})
+			locations = append(locations, location{record.Address, record.Site, descriptions[record.Address].MemoryBytes})
 		}
 	}
 	return locations, failures

@@ -56,7 +56,7 @@ func (s *state) relocateNodes(names []string, locations []location, failures map
 		if entry.State != inventory.Creating {
 			continue
 		}
-		if !slices.Contains(locations, location{entry.Host, entry.Site}) {
+		if !slices.ContainsFunc(locations, func(usable location) bool { return usable.host == entry.Host && usable.site == entry.Site }) {
 			chosen, found := placer.placeNode(entry.Site)
 			if !found {
 				return nil, newPlacementError(entry.Site, failures)

@@ -79,6 +79,8 @@ type Description struct {
 	// GenesisHash is zero if the host holds no network.
 	GenesisHash chain.Hash `json:"genesis_hash"`
 	HasAccounts bool       `json:"has_accounts"`
+	// MemoryBytes is the result of memory.GetTotalBytes.
+	MemoryBytes uint64 `json:"memory_bytes,omitempty"`
 	// UnmigratedNodes need MigrateTask.
 	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
 	// Settings is the last Installation.Settings or CreateRequest.Settings.

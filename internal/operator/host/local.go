@@ -17,6 +17,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -139,7 +140,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 		ID: hostID, AgentVersion: GetProgramVersion().Version,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
 		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(),
-		HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
+		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil
 }
 

@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodesThatExceedTheirHostsMemoryAreRefused(t *testing.T) {
+	locations := []location{{host: "a:1", site: "site0", memoryBytes: 3900 << 20}}
+	placeNodes := func(nodeCount, accountCount int) error {
+		var current state
+		require.NoError(t, current.placeGenesisNodes(locations, UpOptions{NodeCount: nodeCount}))
+		require.NoError(t, current.checkMemory(locations, accountCount, 0), "nodes that exist are not refused")
+		return current.checkMemory(locations, accountCount, nodeCount)
+	}
+	require.NoError(t, placeNodes(4, 10_000_000))
+	require.NoError(t, placeNodes(2, 30_000_000))
+	require.NoError(t, placeNodes(150, DefaultAccountCount))
+	require.ErrorContains(t, placeNodes(4, 30_000_000), "4 nodes with 30000000 accounts would need 4.1 GiB of memory, but host a:1 has 3.8 GiB")
+}
+
+func TestUpRefusesANetworkBeyondThisMachinesMemoryBeforeItDerivesKeys(t *testing.T) {
+	network := newNetwork(t)
+	err := network.Create(t.Context(), UpOptions{NodeCount: 1000, AccountCount: maxAccountCount})
+	require.ErrorContains(t, err, "of memory, but this machine has")
+	require.NoFileExists(t, network.getPath(stateFileName))
+}
