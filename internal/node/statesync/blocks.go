@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +13,12 @@ import (
 	"rowena.example/snownet/internal/storage/history"
 )
 
-// At most parallelBatches * importBatchSize blocks wait in memory: 6 MB at the reference load and
-// 46 MB if every block is full, and as much again in decoded form.
+// At most parallelBatches batches wait in memory, each of up to importBatchSize blocks or importBatchTransfers
+// transfers. That is 23 MB, and as much again in decoded form.
 const (
-	importBatchSize = 16
-	parallelBatches = 8
+	importBatchSize      = 16
+	importBatchTransfers = 32768
+	parallelBatches      = 8
 )
 
 // batchStartInterval orders the first downloads, so that the lowest batches get the open streams and the others dial.
@@ -50,7 +50,19 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 	if parent := headers[0].Parent; parent != head.BlockID {
 		return fmt.Errorf("%w: at height %d, peers have block %s and this node has %s", ErrForked, head.Height, parent, head.BlockID)
 	}
-	return s.importBatches(ctx, replica, holders, slices.Collect(slices.Chunk(headers, importBatchSize)))
+	return s.importBatches(ctx, replica, holders, splitBatches(headers))
+}
+
+// splitBatches takes a header's UndecidedTransfers as the bound on its block's size, which no header states.
+func splitBatches(headers []linkedHeader) (batches [][]linkedHeader) {
+	var transferCount uint32
+	for _, header := range headers {
+		if transferCount += header.UndecidedTransfers; len(batches) == 0 || len(batches[len(batches)-1]) == importBatchSize || transferCount > importBatchTransfers {
+			batches, transferCount = append(batches, nil), header.UndecidedTransfers
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], header)
+	}
+	return batches
 }
 
 // importBatches downloads parallelBatches batches at a time, and imports them in order.
