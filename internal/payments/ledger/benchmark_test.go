@@ -79,29 +79,3 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
-
-func BenchmarkSnapshot(b *testing.B) {
-	w := newWorkload()
-	for range 1000 {
-		w.ledger.Apply(w.buildBlock((*workload).drawNextNonce, true))
-	}
-	encoded := w.ledger.AppendEncoded(nil)
-	b.Run("clone", func(b *testing.B) {
-		for b.Loop() {
-			w.ledger.Clone()
-		}
-	})
-	b.Run("encode", func(b *testing.B) {
-		for b.Loop() {
-			w.ledger.AppendEncoded(nil)
-		}
-		b.ReportMetric(float64(len(encoded)), "bytes")
-	})
-	b.Run("read", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := decodeLedger(encoded, benchmarkAccountCount); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
-}
