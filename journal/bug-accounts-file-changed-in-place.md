@@ -23,3 +23,5 @@ The nodes of a machine no longer share that memory. It is 40 bytes an account fo
 ## Test
 
 `TestLoadedAccountsIgnoreChangesToTheirFile`.
+
+The nodes now [share a sealed copy](shared-keys.md), which is as immune and has no such cost.

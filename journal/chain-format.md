@@ -65,5 +65,5 @@ None of this is built. Each part fits the format without another switch mechanis
   indexes, and execution checks the limit.
 - **Whole batches.** A further tag holds a collector's ID, a count, that many transactions and the collector's verdict. A batch that stays whole may hold used nonces, and the outcome
   `NonceUsed` already exists for them. Waiting nonces would need a stored outcome. Later verdicts travel beside the block, so that they do not change its ID.
-- **A paged commitment** replaces the ledger's hash, which is already a separate 32-byte input of the state's hash, by the root of a tree of pages. No block commits to the snapshot's bytes, so
+- **A paged commitment**, [since built](paged-state.md), replaces the ledger's hash, which is already a separate 32-byte input of the state's hash, by the root of a tree of pages. No block commits to the snapshot's bytes, so
   the file can change with it. The span hashes would become pages too.
