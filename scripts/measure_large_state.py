@@ -37,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--seconds", type=int, default=120, help="of the load whose latency is measured; 0 skips it")
-    parser.add_argument("--fault-seconds", type=int, default=45, help="of the load with the restart and the join; 0 skips it")
+    parser.add_argument("--fault-seconds", type=int, default=120, help="of the load with the restart and the join; 0 skips it")
+    parser.add_argument("--fault-delay", type=int, default=80, help="seconds of that load before the restart")
     parser.add_argument("--dir", type=Path, help="create or continue this network, and keep it")
     parser.add_argument("--no-audit", action="store_true")
     return parser.parse_args()
@@ -140,13 +141,29 @@ class Network:
         load, first_status = self.start_load(self.arguments.fault_seconds, self.scratch / "faults.csv"), read_status(nodes[0]["api_url"])
         while load.poll() is None and read_status(nodes[0]["api_url"]).get("pending_transfers", 0) == 0:
             time.sleep(POLL_SECONDS)
-        time.sleep(2)
+        time.sleep(self.arguments.fault_delay)
         self.run_command("fault", "kill", nodes[-1]["name"])
         print("restart:", time_until_serving(nodes[-1]["api_url"], lambda: (self.run_command("fault", "start", nodes[-1]["name"]), self.list_nodes())))
 
         def start_joiner() -> None:
-            command = [self.arguments.snownet, "node", "--name", f"joiner{os.getpid()}", "--site", nodes[0]["site"], "--genesis-hash", first_status["genesis_hash"]]
-            command += ["--data-directory", f"{self.scratch}/data", "--genesis-directory", f"{self.scratch}/genesis", "--credential-file", f"{self.directory}/credential.pem"]
+            command = [
+                self.arguments.snownet,
+                "node",
+                "--name",
+                f"joiner{os.getpid()}",
+                "--site",
+                nodes[0]["site"],
+                "--genesis-hash",
+                first_status["genesis_hash"],
+            ]
+            command += [
+                "--data-directory",
+                f"{self.scratch}/data",
+                "--genesis-directory",
+                f"{self.scratch}/genesis",
+                "--credential-file",
+                f"{self.directory}/credential.pem",
+            ]
             command += ["--peer-address", "127.0.0.1:0", "--api-address", JOINER_API_ADDRESS, "--bootstrap-addresses", nodes[0]["peer_address"]]
             joiner = cleanup.enter_context(subprocess.Popen(command, stderr=cleanup.enter_context((self.directory / "joiner.log").open("w"))))
             cleanup.callback(joiner.terminate)

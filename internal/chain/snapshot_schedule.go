@@ -9,7 +9,7 @@ import (
 const (
 	// minSnapshotBytes bounds what a new or restarted node replays, and snapshotBytesPerAccount keeps the
 	// snapshots, at about 6 bytes an account, from writing much more than the blocks do.
-	minSnapshotBytes, snapshotBytesPerAccount = 64 << 20, 4
+	minSnapshotBytes, snapshotBytesPerAccount = 64 << 20, 3
 	minSnapshotStep                           = 256
 	// accountsPerDelay is the number of accounts that are hashed within 2*Depth blocks.
 	accountsPerDelay = 1 << 24

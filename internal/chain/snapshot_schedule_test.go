@@ -10,8 +10,8 @@ func TestSnapshotScheduleFollowsTheNumberOfAccounts(t *testing.T) {
 	for accountCount, expected := range map[int][4]uint64{
 		1:           {1024, 256, 64, 64 << 20},
 		1_000_000:   {1024, 256, 64, 64 << 20},
-		30_000_000:  {16384, 256, 128, 120_000_000},
-		100_000_000: {16384, 1024, 512, 400_000_000},
+		30_000_000:  {16384, 256, 128, 90_000_000},
+		100_000_000: {16384, 1024, 512, 300_000_000},
 	} {
 		p := DefaultParameters().ScheduleSnapshots(accountCount, false)
 		require.Equal(t, expected, [4]uint64{p.SnapshotInterval, p.GetSnapshotStep(), p.SnapshotDelay(), p.SnapshotBytes})
