@@ -68,6 +68,20 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	return results
 }
 
+// ListThrottled implements api.Backend.
+func (n *Node) ListThrottled(submissions []api.Submission) (indexes []int) {
+	if d, err := n.getServingDriver(); err == nil {
+		d.runner.inspect(func(e *engine.Engine, _ time.Duration) {
+			for index := range submissions {
+				if e.IsThrottled(submissions[index].Transfer.Payment, submissions[index].Age) {
+					indexes = append(indexes, index)
+				}
+			}
+		})
+	}
+	return indexes
+}
+
 func convertSubmitError(err error, wasPending bool) error {
 	switch {
 	case err == nil && wasPending:

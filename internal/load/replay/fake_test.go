@@ -229,6 +229,8 @@ func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	return records, nil
 }
 
+func (*fakeNode) ListThrottled([]api.Submission) []int { return nil }
+
 func (n *fakeNode) Submit(submissions []api.Submission) []error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -27,6 +27,16 @@ func (b refusingBackend) Submit(submissions []Submission) []error {
 	return slices.Repeat([]error{b.err}, len(submissions))
 }
 
+// ListThrottled lists every submission, if the node is full.
+func (b refusingBackend) ListThrottled(submissions []Submission) (indexes []int) {
+	for index := range submissions {
+		if b.err == ErrPoolFull { //nolint:errorlint // ErrAccountFull wraps it.
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (refusingBackend) FindNonceUse(ctx context.Context, _ chain.NonceKey) (chain.NonceUse, error) {
 	<-ctx.Done()
 	return chain.NonceUse{}, ctx.Err()
@@ -62,4 +72,25 @@ func TestStreamRefusalSaysWhetherItIsAccountOnly(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFullNodeRefusesAStreamsTransferWithoutCheckingItsSignature(t *testing.T) {
+	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
+		p.backend = refusingBackend{err: ErrPoolFull}
+		valid, err := json.Marshal(client.Transfer{Signature: p.signer.Sign(chain.Payment{}).Signature})
+		require.NoError(t, err)
+		forged := strings.Replace(string(valid), `"from":0`, `"from":1`, 1)
+		body := strings.Repeat(string(valid)+"\n", maxTurnSize) + forged + "\n"
+		connection := p.writeRequest(fmt.Sprintf("POST /v1/transfers/stream HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n", len(body)))
+		go func() { _, _ = connection.Write([]byte(body)) }() // It ends with the connection.
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		defer func() { _ = response.Body.Close() }()
+		var event client.StreamEvent
+		for decoder := json.NewDecoder(response.Body); event.Index <= maxTurnSize; {
+			require.NoError(t, decoder.Decode(&event))
+		}
+		require.NotEqual(t, string(valid), forged)
+		require.Equal(t, client.CodePoolFull, event.Result.Reason)
+	})
 }

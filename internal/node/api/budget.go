@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,7 @@ func (u *submitter) runCheck(check func() []*waiter) (checked []*waiter, err err
 	}
 	invalidCount := 0
 	for _, w := range checked {
-		if w.err != nil {
+		if w.err != nil && !errors.Is(w.err, ErrPoolFull) {
 			invalidCount++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -159,10 +160,28 @@ func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedA
 		}
 		buffered, _ := reader.Peek(reader.Buffered()) // Peek cannot fail for buffered bytes.
 		if lineCount >= t.connection.turnSize || bytes.IndexByte(buffered, '\n') < 0 {
+			t.refuseThrottled(waiters)
 			t.checkSignatures(waiters)
 			return waiters
 		}
 		line, _ = reader.ReadSlice('\n') // The whole line is buffered.
+	}
+}
+
+// refuseThrottled answers the waiters for which the node has no room, before their signatures cost it any time. That
+// takes the engine's lock, so it is tried only for throttleMemory after a refusal.
+func (t *transferStream) refuseThrottled(waiters []*waiter) {
+	const throttleMemory = time.Second
+	if time.Since(t.refusedAt) > throttleMemory {
+		return
+	}
+	decoded := slices.DeleteFunc(slices.Clone(waiters), func(w *waiter) bool { return w.err != nil })
+	submissions := make([]Submission, len(decoded))
+	for index, w := range decoded {
+		submissions[index] = w.Submission
+	}
+	for _, index := range t.server.backend.ListThrottled(submissions) {
+		decoded[index].err, t.refusedAt = ErrPoolFull, time.Now()
 	}
 }
 

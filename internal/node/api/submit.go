@@ -23,6 +23,8 @@ type submitter struct {
 	workers    sync.WaitGroup
 	// epoch is the one in which the position of the request was proven.
 	epoch uint32
+	// refusedAt is when the Backend last had no room for a transfer.
+	refusedAt time.Time
 	// invalidCount is the number of invalid transfers since the last delayForInvalid.
 	invalidCount int
 	// resultSlot, unless nil, is held until close. evicted is closed when another request needs it.
@@ -100,6 +102,9 @@ func (u *submitter) submitTransfers(waiters []*waiter) {
 	s.counters.submitted.Add(uint64(len(waiters)))
 	failures := s.callSubmit(waiters, u.epoch)
 	u.connection.recordAdmission(failures)
+	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrPoolFull) }) {
+		u.refusedAt = time.Now()
+	}
 	if settled := s.waiters.confirmWaiters(waiters, failures); len(settled) > 0 {
 		u.startLookups(settled)
 	}

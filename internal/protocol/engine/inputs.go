@@ -17,6 +17,12 @@ func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Dur
 	return e.forwarder.Submit(&transfer, age)
 }
 
+// IsThrottled reports whether Submit would refuse payment because of congestion, so that its signature need not be
+// checked. If so, it counts as refused.
+func (e *Engine) IsThrottled(payment chain.Payment, age time.Duration) bool {
+	return e.forwarder.IsThrottled(payment, age)
+}
+
 // ConfirmJob takes one of Output.Jobs, which the driver has run.
 func (e *Engine) ConfirmJob(now time.Duration, job *verdict.Job) {
 	e.setTime(now)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -90,8 +92,27 @@ func (f *Forwarder) isCongested() bool {
 	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
 }
 
+// IsThrottled reports whether Submit would refuse payment because the network is congested. If so, it counts as refused.
+func (f *Forwarder) IsThrottled(payment chain.Payment, age time.Duration) bool {
+	isThrottled := !f.hasShare(payment.From, age < mempool.OverdueAge) && !f.pending.Contains(payment) &&
+		f.getNonceState(f.chain.GetTip(), payment.NonceKey()) == ledger.NonceUnused
+	if isThrottled {
+		f.noteRefusal()
+	}
+	return isThrottled
+}
+
 // admitSubmission reports whether the node has room for a client's transfer, and counts it if so.
 func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
+	hasShare := f.hasShare(account, isRecent)
+	if hasShare && f.admission.countedAt != 0 {
+		f.admission.add(account, isRecent)
+	}
+	return hasShare
+}
+
+// hasShare reports whether one more transfer of account fits in the node's window, or the network is not congested.
+func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	a, now := &f.admission, f.step.Now
 	window := max(max(2*a.peakUndecided, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow)
 	// Transfers outside their nonce window are no load, since no block can take them.
@@ -115,9 +136,5 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 	if isRecent && (!a.isFull || a.fullTime < overloadTime) {
 		counted = &a.recent
 	}
-	if !counted.hasRoom(account, window) {
-		return false
-	}
-	a.add(account, isRecent)
-	return true
+	return counted.hasRoom(account, window)
 }

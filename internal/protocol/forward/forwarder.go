@@ -89,8 +89,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		return nil
 	}
 	if err := f.checkRoom(transfer.NonceKey(), state, isRecent); err != nil {
-		f.step.Counters.RefusedTransfers++
-		f.lastRefusalAt = now
+		f.noteRefusal()
 		return err
 	}
 	f.pending.Add(now, transfer, now-age).IsInOrder = f.followsInOrder(transfer.NonceKey())
@@ -98,6 +97,12 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		f.chain.MarkUrgent(tip.Height)
 	}
 	return nil
+}
+
+// noteRefusal counts a client's transfer for which the node had no room.
+func (f *Forwarder) noteRefusal() {
+	f.step.Counters.RefusedTransfers++
+	f.lastRefusalAt = f.step.Now
 }
 
 // IsPending reports whether payment was submitted here and has no answer yet.

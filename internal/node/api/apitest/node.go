@@ -138,6 +138,9 @@ func (n *Node) publishState() {
 	})
 }
 
+// ListThrottled implements api.Backend. Only Submit refuses transfers.
+func (*Node) ListThrottled([]api.Submission) []int { return nil }
+
 // Submit implements api.Backend.
 func (n *Node) Submit(submissions []api.Submission) []error {
 	failures := make([]error, len(submissions))
