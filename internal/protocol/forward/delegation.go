@@ -125,7 +125,8 @@ func (f *Forwarder) CountUndelegated() (count int) {
 }
 
 func (f *Forwarder) isOutsideWindow(key chain.NonceKey) bool {
-	return f.getNonceState(f.chain.GetTip(), key) == ledger.NonceWaiting
+	tip := f.chain.GetTip()
+	return !f.chain.GetState().HasGapMargin(tip.Result, key.Account, 0, 0) && f.getNonceState(tip, key) == ledger.NonceWaiting
 }
 
 // delegateWaiting sends each batch to a random live peer that owes no acknowledgement.

@@ -17,7 +17,7 @@ func (f *Forwarder) GetOmissionEvidence() chain.Transfer { return f.omissionEvid
 // FindWorkEvidence returns the oldest pooled transfer that a child of the tip could hold, or nothing.
 func (f *Forwarder) FindWorkEvidence() []chain.Transfer {
 	for entry := range f.pool.All() {
-		if f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceUnused {
+		if f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceUnused {
 			return []chain.Transfer{entry.Transfer}
 		}
 	}

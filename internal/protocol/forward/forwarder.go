@@ -7,6 +7,7 @@
 package forward
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -92,7 +93,8 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 		f.noteRefusal()
 		return err
 	}
-	f.pending.Add(now, transfer, now-age).IsInOrder = f.followsInOrder(transfer.NonceKey())
+	entry := f.pending.Add(now, transfer, now-age)
+	entry.IsInOrder, entry.NonceCache = f.followsInOrder(transfer.NonceKey()), mempool.NonceCache{BlockTag: getBlockTag(tip), State: state}
 	if state == ledger.NonceUsed {
 		f.chain.MarkUrgent(tip.Height)
 	}
@@ -129,6 +131,16 @@ func (f *Forwarder) isSettled(key chain.NonceKey) bool {
 func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) ledger.NonceState {
 	return f.chain.GetState().GetNonceState(parent.Result, key)
 }
+
+// getEntryState is getNonceState for entry. A look-up in an account with many gaps costs as much as an execution.
+func (f *Forwarder) getEntryState(parent *consensus.Node, entry *mempool.Entry) ledger.NonceState {
+	if tag := getBlockTag(parent); entry.NonceCache.BlockTag != tag {
+		entry.NonceCache = mempool.NonceCache{BlockTag: tag, State: f.getNonceState(parent, entry.NonceKey())}
+	}
+	return entry.NonceCache.State
+}
+
+func getBlockTag(node *consensus.Node) uint64 { return binary.LittleEndian.Uint64(node.ID[:]) | 1 }
 
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {

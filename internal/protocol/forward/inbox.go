@@ -234,10 +234,14 @@ func (f *Forwarder) addToPool(arrived *arrival) {
 	if f.updateSignature(&f.pool, &arrived.Transfer) {
 		return
 	}
-	if f.pool.listWork(f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt)); arrived.omittedBy != 0 {
+	entry := f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt)
+	if own := f.pending.FindFirst(arrived.NonceKey()); own != nil {
+		entry.NonceCache = own.NonceCache
+	}
+	if f.pool.listWork(entry); arrived.omittedBy != 0 {
 		f.noteOmission(&arrived.Transfer, arrived.omittedBy)
 	}
-	if !f.hasWork && f.getNonceState(f.chain.GetTip(), arrived.NonceKey()) == ledger.NonceUnused {
+	if !f.hasWork && f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceUnused {
 		f.hasWork, f.workSince = true, f.step.Now
 	}
 }

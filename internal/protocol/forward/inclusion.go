@@ -79,7 +79,7 @@ func (f *Forwarder) checkEntries(l *link) {
 		l.budget, l.budgetTipID, l.budgetSince = gapBudget{}, tip.ID, now
 	}
 	for _, entry := range l.takeDueEntries(now, tip.Height) {
-		route, state := &entry.Route, f.getNonceState(tip, entry.NonceKey())
+		route, state := &entry.Route, f.getEntryState(tip, entry)
 		isPromised := route.PromisedHeight != 0 && route.PromisedHeight <= tip.Height
 		switch {
 		case !entry.IsTaken():
@@ -140,7 +140,7 @@ func (f *Forwarder) updateWork() {
 	for f.hasWork = false; len(l.unproposed) > 0; l.unproposed[0], l.unproposed = nil, l.unproposed[1:] {
 		entry := l.unproposed[0]
 		isParked := entry.IsTaken() && entry.Route.To == 0
-		if !entry.IsRemoved() && !isParked && f.getNonceState(f.chain.GetTip(), entry.NonceKey()) == ledger.NonceUnused {
+		if !entry.IsRemoved() && !isParked && f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceUnused {
 			f.hasWork, f.workSince = true, entry.AddedAt
 			return
 		}
@@ -178,7 +178,7 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 func (f *Forwarder) requeuePool(parent *consensus.Node, isIncluded func(*mempool.Route) bool) {
 	var budget gapBudget
 	for entry := range f.pool.All() {
-		if entry.IsTaken() && isIncluded(&entry.Route) && f.isForwardable(entry, f.getNonceState(parent, entry.NonceKey())) && f.reserveGap(&f.pool, &budget, parent, entry) {
+		if entry.IsTaken() && isIncluded(&entry.Route) && f.isForwardable(entry, f.getEntryState(parent, entry)) && f.reserveGap(&f.pool, &budget, parent, entry) {
 			entry.Route.ResendCount = 0
 			f.pool.Requeue(f.step.Now, entry)
 		}

@@ -48,7 +48,7 @@ func (f *Forwarder) hasGapForEachEntry(l *link, account uint32) bool {
 // took before it. If so, the entries with the adjacent nonces open no gap either, and are taken too. A refused one
 // stays parked until its next check, or two refused neighbors would release each other without end.
 func (f *Forwarder) checkUsable(l *link, parent *consensus.Node, entry *mempool.Entry) (state ledger.NonceState, isUsable bool) {
-	state = f.getNonceState(parent, entry.NonceKey())
+	state = f.getEntryState(parent, entry)
 	isUsable = state == ledger.NonceUnused || state == ledger.NonceWaiting && entry.Route.HasUsableNeighbor
 	if entry.Route.AwaitsNonces = false; !isUsable {
 		return state, false

@@ -103,6 +103,6 @@ func (f *Forwarder) sendLoose(entries []*mempool.Entry, to chain.ValidatorID, ot
 		return
 	}
 	for _, entry := range entries {
-		f.parkEntry(&f.pool, entry, f.getNonceState(f.chain.GetTip(), entry.NonceKey()))
+		f.parkEntry(&f.pool, entry, f.getEntryState(f.chain.GetTip(), entry))
 	}
 }

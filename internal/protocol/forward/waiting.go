@@ -57,8 +57,8 @@ func (f *Forwarder) countWaiting(l *link) *waitingCounts {
 // isAwaitingNonces reports whether entry is outside its nonce window, or was and has not been released since.
 // One free gap makes all of an account's waiting transfers usable until the next block takes it.
 func (f *Forwarder) isAwaitingNonces(entry *mempool.Entry) bool {
-	state := f.getNonceState(f.chain.GetTip(), entry.NonceKey())
-	return state == ledger.NonceWaiting || state == ledger.NonceUnused && (entry.Route.AwaitsNonces || entry.LookaheadAt != 0)
+	wasWaiting := entry.Route.AwaitsNonces || entry.LookaheadAt != 0
+	return f.isOutsideWindow(entry.NonceKey()) || wasWaiting && f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceUnused
 }
 
 // checkRoom returns nil if the node takes a client's transfer with key, whose nonce has state.

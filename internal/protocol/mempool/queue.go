@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
 )
 
 const (
@@ -41,11 +42,19 @@ type Entry struct {
 	LookaheadAt                      time.Duration
 	IsDelegated, IsInOrder, IsListed bool
 
+	NonceCache NonceCache
+
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                           uint64
 	isWaiting, isRemoved, isExempt bool
 	// next follows it in its bucket of a nonceTable.
 	next *Entry
+}
+
+// NonceCache is the state of an Entry's nonce after the block whose ID begins with BlockTag, unless that is 0.
+type NonceCache struct {
+	BlockTag uint64
+	State    ledger.NonceState
 }
 
 // Route is what became of an Entry after it was taken.
