@@ -21,8 +21,11 @@ func (v *View) GetMachine(slot roster.Slot) step.MachineID {
 	return step.MachineID(v.GetID(slot))
 }
 
-// SetOwnLoad sets what the node's next heartbeats publish.
-func (v *View) SetOwnLoad(load liveness.Load) { v.table.SetOwnLoad(load) }
+// SetOwnLoad sets what the node's next heartbeats publish, and reviews the loads of its peers.
+func (v *View) SetOwnLoad(load liveness.Load) {
+	v.table.SetOwnLoad(load)
+	v.updateBusyMembers()
+}
 
 // GetLoad returns the load of the machine of the member in slot. Validators hear of a change up to a second apart.
 func (v *View) GetLoad(slot roster.Slot) liveness.Load { return v.table.GetLoad(slot) }

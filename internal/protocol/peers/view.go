@@ -51,6 +51,7 @@ type View struct {
 	hasQuorum   bool
 	quorumSince time.Duration
 	topology    relay.Topology
+	busy        busyMembers
 
 	roles            roleState
 	suitability      suitability
@@ -228,9 +229,12 @@ func (v *View) rebuildSites() {
 		if index < 0 {
 			index, siteNames, sites = len(sites), append(siteNames, member.Site), append(sites, nil)
 		}
-		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], Machine: uint64(v.GetProfile(slot).Machine)})
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsBusy: v.busy.contains(slot), Machine: uint64(v.GetProfile(slot).Machine)})
 	}
-	v.topology = relay.Topology{Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:], HasFailed: func(slot roster.Slot) bool { return !v.IsResponsive(v.GetID(slot)) }}
+	v.topology = relay.Topology{
+		Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:],
+		HasFailed: func(slot roster.Slot) bool { return !v.IsResponsive(v.GetID(slot)) }, HasHeavyRole: v.hasHeavyRole,
+	}
 	if v.hasRemoteSites = len(sites) > 1; v.self == nil {
 		v.topology.Self = chain.MaxRosterSize // No member has this slot.
 	}

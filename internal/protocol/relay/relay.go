@@ -158,7 +158,7 @@ func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
 		if route.IsChunk {
 			cost = min(m.rootCount, 1)
 		}
-		if m.isBusy {
+		if m.isBusy || t.HasHeavyRole != nil && slices.ContainsFunc(m.liveSlots, t.HasHeavyRole) {
 			cost += 2
 		}
 		return cost, needsPiece(m) && !slices.Contains(roots, m)

@@ -25,6 +25,8 @@ type Topology struct {
 	RemoteSites [][]Member
 	// HasFailed, unless it is nil, reports whether a member has lately missed an acknowledgement.
 	HasFailed func(roster.Slot) bool
+	// HasHeavyRole, unless it is nil, reports whether a member has another role that should keep its machine from being a delegate.
+	HasHeavyRole func(roster.Slot) bool
 
 	// sites starts with the local one. Most nodes relay to no other machine, so getSites builds it on demand.
 	sites []*site

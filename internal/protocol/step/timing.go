@@ -58,6 +58,9 @@ type Timing struct {
 
 	// The relay.
 
+	// BusyTime is how long the trees avoid a machine after it last had no spare CPU.
+	BusyTime time.Duration
+
 	// Verdicts.
 
 	// A batch waits up to MaxVerdictWait for the verdicts of a build that P3 needs, and up to MinorVerdictWait for another's.
@@ -97,7 +100,7 @@ func DefaultTiming() Timing {
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
-		// The relay.
+		BusyTime: 10 * time.Second,
 
 		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 

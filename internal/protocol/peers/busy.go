@@ -1,0 +1,50 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
+)
+
+// maxBusyDivisor ends the avoidance once over a quarter of the members are busy. The few others could not relay for all.
+const maxBusyDivisor = 4
+
+// busyMembers are those that the relay's trees avoid.
+type busyMembers struct {
+	// Both are indexed by slot, and may be shorter than the roster.
+	fullUntil []time.Duration
+	isAvoided []bool
+}
+
+func (b *busyMembers) contains(slot roster.Slot) bool {
+	return int(slot) < len(b.isAvoided) && b.isAvoided[slot]
+}
+
+// updateBusyMembers avoids a member for BusyTime after it last published liveness.FullLoad. Its load falls as soon
+// as it relays nothing, and each change of a tree costs handshakes.
+func (v *View) updateBusyMembers() {
+	b, now, busyCount := &v.busy, v.step.Now, 0
+	b.fullUntil = append(b.fullUntil, make([]time.Duration, len(v.live)-len(b.fullUntil))...)
+	isAvoided := make([]bool, len(v.live))
+	for slot := range roster.Slot(len(v.live)) {
+		if v.live[slot] && v.GetLoad(slot) == liveness.FullLoad {
+			b.fullUntil[slot] = now + v.step.Timing.BusyTime
+		}
+		if isAvoided[slot] = now < b.fullUntil[slot]; isAvoided[slot] {
+			busyCount++
+		}
+	}
+	if busyCount == 0 || maxBusyDivisor*busyCount > len(v.population) {
+		isAvoided = nil
+	}
+	if !slices.Equal(isAvoided, b.isAvoided) {
+		b.isAvoided, v.isStale = isAvoided, true
+	}
+}
+
+// hasHeavyRole reports whether the member in slot proposes, or collects for this site.
+func (v *View) hasHeavyRole(slot roster.Slot) bool {
+	return slices.Contains(v.roles.current.Proposers, slot) || slices.Contains(v.roles.current.Collectors, slot)
+}
