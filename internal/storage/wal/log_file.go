@@ -11,6 +11,9 @@ import (
 // blocks and need no update of the file system's metadata. See journal/commit-cost.md.
 const zeroFillBytes = 512 << 10
 
+// maxFilledWriteBytes is the largest write that adds zeros. They would serve only a few larger ones, and double their bytes.
+const maxFilledWriteBytes = 64 << 10
+
 // logFile is the open segment of a Log. It writes whole pages, which lets it bypass the page cache.
 type logFile struct {
 	vfs.File
@@ -46,7 +49,7 @@ func roundUpToPage(length int64) int64 {
 func (f *logFile) write(encoded []byte) error {
 	offset, length := f.end-int64(len(f.tail)), roundUpToPage(int64(len(f.tail)+len(encoded)))
 	var fill int64
-	if offset+length > f.size {
+	if offset+length > f.size && length <= maxFilledWriteBytes {
 		fill = roundUpToPage(f.maxFill)
 	}
 	pages := f.pages

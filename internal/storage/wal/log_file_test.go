@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -46,4 +47,15 @@ func TestSparesAreBounded(t *testing.T) {
 		require.Len(t, storetest.ListPaths(t, files, storage.LogDirectoryName, ".spare"), wal.MaxSpareCount)
 		require.Len(t, storetest.ListPaths(t, files, storage.LogDirectoryName, ".log"), 1)
 	})
+}
+
+func TestOnlyASmallCommitWritesZerosAheadOfIt(t *testing.T) {
+	for transferCount, isFilled := range map[int]bool{10: true, 2000: false} {
+		files, block := vfs.NewMemory(), storetest.BuildBlock(rand.New(rand.NewPCG(1, 1)), 1, chain.Hash{}, transferCount)
+		storetest.UseStore(t, store.Options{Files: files}, func(opened *store.Store) {
+			require.NoError(t, opened.Log.Commit(storetest.BuildRecords(block)))
+			size := len(storetest.ReadFile(t, files, storetest.ListPaths(t, files, storage.LogDirectoryName, ".log")[0]))
+			require.Equal(t, isFilled, size > len(block.Bytes())+2*vfs.PageSize, "%d transfers", transferCount)
+		})
+	}
 }
