@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -12,7 +13,9 @@ func (e *Engine) ReceiveChunk(now time.Duration, from chain.ValidatorID, encoded
 	e.setTime(now)
 	end := min(len(encodedPrefix), message.BlockPrefixSize)
 	chunk, err := message.DecodeChunk(encodedPrefix[end:], data)
-	if err != nil {
+	if errors.Is(err, message.ErrDamagedChunk) { // The chunk stays missing, and is fetched.
+		e.step.Counters.DamagedChunks++
+	} else if err != nil {
 		e.step.Counters.MalformedPackets++
 	} else if prefix, isAdmitted := e.admitPrefix(from, encodedPrefix[:end], chunk.Header.Epoch); isAdmitted {
 		e.fetcher.ReceiveChunk(from, prefix, chunk)

@@ -3,6 +3,7 @@ package message
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -20,6 +21,9 @@ const (
 	// chunkTrailerSize is the part of a descriptor after the header.
 	chunkTrailerSize = 4 + 1 + 4
 )
+
+// ErrDamagedChunk means that a chunk does not match its checksum.
+var ErrDamagedChunk = errors.New("the chunk is damaged")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -91,7 +95,7 @@ func DecodeChunk(descriptor, data []byte) (*Chunk, error) {
 		return nil, fmt.Errorf("chunk %d has %d bytes, expected %d", chunk.Index, len(data), end-start)
 	}
 	if computed := computeChecksum(descriptor[:len(descriptor)-4], data); computed != checksum {
-		return nil, fmt.Errorf("chunk %d has checksum %08x, expected %08x", chunk.Index, computed, checksum)
+		return nil, fmt.Errorf("%w: its checksum is %08x, expected %08x", ErrDamagedChunk, computed, checksum)
 	}
 	return chunk, nil
 }

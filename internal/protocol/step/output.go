@@ -128,6 +128,8 @@ type Counters struct {
 	IssuedVerdicts, VerdictTimeouts, IncompleteVerdicts uint64
 	// ForgeriesWithVerdicts counts the blocks in which an invalid signature had enough verdicts.
 	ForgeriesWithVerdicts uint64
+	// DamagedChunks counts the received chunks that did not match their checksum.
+	DamagedChunks uint64
 	// Demotions counts the proposers that were replaced within their term.
 	Demotions uint64
 	// RivalHeights counts the decided heights that had several valid blocks, and NearEvenSplits those

@@ -20,6 +20,10 @@ var loadFaults = map[string]loadFault{
 		return c.resumeNodes
 	},
 	"proposer-machine": func(c *Cluster, _ *LoadOptions) func() { return c.failMachines(1, (*node).crash) },
+	"pause-machines": func(c *Cluster, _ *LoadOptions) func() {
+		c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.paused = true })
+		return c.resumeNodes
+	},
 	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
 		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay = 200 * time.Millisecond })
 	},

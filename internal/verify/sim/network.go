@@ -105,6 +105,10 @@ func (n *node) sendMessage(message engine.Message) {
 	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) || exceedsLimit(size, to.sickness.maxMessageSize) {
 		return
 	}
+	if message.Chunk != nil && n.sickness.damagesChunks {
+		message.Chunk = slices.Clone(message.Chunk)
+		message.Chunk[len(message.Chunk)/2]++
+	}
 	isLoopback := to.machine == m
 	m.chargeMessage(size, isLoopback)
 	m.usage.sentMessageCount++

@@ -6,6 +6,8 @@ import (
 
 // sickness is a fault that leaves a node's process alive. The zero value is a healthy node.
 type sickness struct {
+	// damagesChunks changes one byte of each chunk that the node sends.
+	damagesChunks bool
 	// The node's link delays and loses packets in both directions, and takes byteTime for each byte of a stream.
 	delay, byteTime time.Duration
 	loss            float64
