@@ -47,9 +47,9 @@ type schedule struct {
 	// lastRoundAt is the start of the last round that could find a new block. The others are by kind of round.
 	lastRoundAt, lastGossipAt, lastPreferenceAt time.Duration
 	// pooledHeight is the greatest height that had a pooling round.
-	pooledHeight uint64
-	contests     []consensus.Contest
-	usesGossip   bool
+	pooledHeight             uint64
+	contests                 []consensus.Contest
+	usesGossip, countsInTree bool
 	// needsFollowUp says that an answer has been late in a uniform round.
 	needsFollowUp bool
 	// early is the latest early round, until its block arrives.
@@ -62,12 +62,15 @@ func (p *Poller) Start() {
 	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap}
 }
 
+// CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree.
+func (p *Poller) CountsOwnedLocks() bool { return p.schedule.usesGossip || p.schedule.countsInTree }
+
 // CanVote implements consensus.Policy.
 func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsSelfVoter(height) }
 
 // prefersSamples reports whether the network is large and steady enough for the node's own test to decide.
 func (p *Poller) prefersSamples() bool {
-	return !p.schedule.usesGossip && p.peers.GetSpan().Size >= minSampledRoster && p.step.Parameters.Evidence == chain.SampledEvidence
+	return !p.CountsOwnedLocks() && p.peers.GetSpan().Size >= minSampledRoster && p.step.Parameters.Evidence == chain.SampledEvidence
 }
 
 // GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
@@ -114,19 +117,34 @@ func (p *Poller) getRoundSize() int {
 // isSmall reports whether one round reaches most of the roster.
 func (p *Poller) isSmall() bool { return p.peers.GetSpan().Size <= 2*p.step.Parameters.SampleSize }
 
-// shouldGossip reports whether counting will be faster than sampling. Lateness alone is no reason.
-func (p *Poller) shouldGossip() bool {
+// needsTooManySamples reports whether so many members are suspected that counting is faster than sampling.
+func (p *Poller) needsTooManySamples() bool {
 	span, parameters := p.peers.GetSpan(), p.step.Parameters
-	if p.isSmall() || !p.peers.HasQuorum() {
-		return false
-	}
-	if parameters.Evidence == chain.CountedEvidence || p.peers.GetLossShare() > maxLossShare ||
-		parameters.Proposers == 1 && slices.ContainsFunc(p.schedule.contests, func(contest consensus.Contest) bool { return !contest.IsOwned }) {
-		return true
-	}
 	quorumSize := snow.GetQuorumSize(parameters.Theta, span.Size)
 	return span.LiveCount < span.Size && float64(snow.GetUnanimousSamples(span.LiveCount, quorumSize, parameters.Epsilon)) >
 		maxSampleFactor*float64(snow.GetUnanimousSamples(span.Size, quorumSize, parameters.Epsilon))
+}
+
+// shouldCountInTree reports whether the tree decides owned blocks. It avoids suspects, so it then needs no gossip beside it.
+func (p *Poller) shouldCountInTree() bool {
+	size := p.peers.GetSpan().Size
+	return p.step.Parameters.Proposers == 1 && size > maxDirectRoster && (size < minSampledRoster || p.needsTooManySamples())
+}
+
+// shouldGossip reports whether rounds should spread the sets of backers, because neither samples nor
+// the tree can be relied on. Lateness alone is no reason.
+func (p *Poller) shouldGossip() bool {
+	parameters := p.step.Parameters
+	switch {
+	case p.isSmall() || !p.peers.HasQuorum():
+		return false
+	case parameters.Evidence == chain.CountedEvidence || p.peers.GetLossShare() > maxLossShare:
+		return true
+	case parameters.Proposers > 1:
+		return p.needsTooManySamples()
+	default:
+		return slices.ContainsFunc(p.schedule.contests, func(contest consensus.Contest) bool { return !contest.IsOwned })
+	}
 }
 
 // StartRounds starts the rounds that are due. hasWork says that another part waits for a new block.
@@ -135,7 +153,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	s := &p.schedule
 	s.contests = p.chain.AppendContests(s.contests[:0])
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
-	s.usesGossip = p.shouldGossip()
+	s.usesGossip, s.countsInTree = p.shouldGossip(), p.shouldCountInTree()
 	p.chain.SetMaxDeferral(p.getMaxDeferral())
 	if !p.startPreferenceRound() || !s.usesGossip && !p.startFirstRounds() {
 		return // The next queries are theirs.
@@ -254,8 +272,7 @@ func (p *Poller) startFirstRounds() bool {
 	p.startEarlyRound(unstarted)
 	for i := range slices.Backward(s.contests) {
 		if contest := &s.contests[i]; contest.UrgentHeight != 0 && (contest.HasFirstRound || contest.IsOwned) {
-			// In a small roster nothing waits for the test, and the count of the locks is faster.
-			if p.peers.GetSpan().Size >= minSampledRoster {
+			if p.prefersSamples() {
 				p.startPoolingRound(contest)
 			}
 			break

@@ -17,22 +17,13 @@ const (
 	minTurnSize = 20
 )
 
-// countsInTree reports whether the roster is too small to wait for samples, and too large to ask everybody at every height.
-func (p *Poller) countsInTree() bool {
-	size := p.peers.GetSpan().Size
-	return size < minSampledRoster && size > maxDirectRoster && p.step.Parameters.Proposers == 1
-}
-
-// CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree.
-func (p *Poller) CountsOwnedLocks() bool { return p.schedule.usesGossip || p.countsInTree() }
-
 // getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
 func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
 	stride := maxStride
 	if contest.ParentInterval*maxStride > p.step.Timing.MaxTurnInterval || p.isSmall() {
 		stride /= 2
 	}
-	for stride > 1 && !p.countsInTree() && (p.peers.GetSiteSize() < stride*minTurnSize || p.step.Parameters.Proposers > 1) {
+	for stride > 1 && !p.schedule.countsInTree && (p.peers.GetSiteSize() < stride*minTurnSize || p.step.Parameters.Proposers > 1) {
 		stride /= 2
 	}
 	return peers.Turn{Height: contest.Height, Stride: uint64(stride)}
