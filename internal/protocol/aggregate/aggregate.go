@@ -13,6 +13,7 @@ package aggregate
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -187,10 +188,21 @@ func (c *count) countBackers() (total int) {
 	return total
 }
 
-// findLeader returns the child with the most backers. Ties go to the lowest ID, so that the roots agree.
-func (c *count) findLeader() *childCount {
-	return slices.MaxFunc(c.children, func(a, b *childCount) int {
-		return cmp.Or(cmp.Compare(a.backers.Count(), b.backers.Count()), bytes.Compare(b.id[:], a.id[:]))
+// findLeader returns the best-ranked child that has two thirds of the greatest number of backers. Snowball gives its ties to
+// the best rank, so a slightly larger rival would be pulled back to an even split. Further ties go to the lowest ID.
+func (a *Aggregator) findLeader(c *count) *childCount {
+	greatestCount := 0
+	for _, child := range c.children {
+		greatestCount = max(greatestCount, child.backers.Count())
+	}
+	getPosition := func(child *childCount) uint32 {
+		if node := a.chain.FindNode(child.id); node != nil && 3*child.backers.Count() >= 2*greatestCount {
+			return node.GetHeader().Position
+		}
+		return math.MaxUint32
+	}
+	return slices.MinFunc(c.children, func(x, y *childCount) int {
+		return cmp.Or(cmp.Compare(getPosition(x), getPosition(y)), cmp.Compare(y.backers.Count(), x.backers.Count()), bytes.Compare(x.id[:], y.id[:]))
 	})
 }
 
@@ -245,7 +257,7 @@ func (a *Aggregator) Step() {
 			a.flushReports(c)
 		}
 		if c.splitAt != 0 && a.step.AwaitDeadline(c.splitAt) {
-			a.announceSplit(c, c.findLeader())
+			a.announceSplit(c, a.findLeader(c))
 		}
 	}
 }

@@ -20,9 +20,11 @@ type network struct {
 	aggregators []*aggregate.Aggregator
 	rivals      [2]*chain.Block
 	// isSilent marks the validators that neither send nor receive. Nobody suspects them.
-	isSilent      []bool
-	ballot        uint32
-	datagramCount int
+	isSilent []bool
+	// The last abstainerCount validators report no vote.
+	abstainerCount int
+	ballot         uint32
+	datagramCount  int
 }
 
 func newNetwork(t *testing.T, rosterSize int) *network {
@@ -41,7 +43,7 @@ func newNetwork(t *testing.T, rosterSize int) *network {
 // countVotes has the validators that are not silent report a vote: the first voterCount of them for
 // the second rival, and the others for the first. It returns how many of them know a lock a second later.
 func (n *network) countVotes(voterCount int) (lockedCount int) {
-	for slot, aggregator := range n.aggregators {
+	for slot, aggregator := range n.aggregators[:len(n.aggregators)-n.abstainerCount] {
 		if n.isSilent[slot] {
 			continue
 		}
@@ -82,15 +84,19 @@ func TestEveryValidatorLocksExactlyWhenAQuorumHasVoted(t *testing.T) {
 }
 
 func TestOnlyTheFirstSplitBallotIsFollowedByAVoteForItsLeader(t *testing.T) {
-	const rosterSize, leaderCount = 60, 31
-	for _, ballot := range []uint32{1, 2} {
-		n := newNetwork(t, rosterSize)
-		n.ballot = ballot
-		require.Zero(t, n.countVotes(leaderCount))
-		for _, v := range n.validators {
-			records := v.SyncLog().Records
-			vote := records[len(records)-1]
-			require.Equal(t, ballot == 1, vote.Ballot == ballot+1 && vote.BlockID == n.rivals[1].ID, "%s after ballot %d: %+v", v.Self.Name, ballot, vote)
+	const rosterSize, secondRivalCount = 60, 31
+	// The second rival leads with 31 votes to 17. With 31 to 29, the better rank does.
+	for abstainerCount, leaderIndex := range map[int]int{12: 1, 0: 0} {
+		for _, ballot := range []uint32{1, 2} {
+			n := newNetwork(t, rosterSize)
+			n.ballot = ballot
+			n.abstainerCount = abstainerCount
+			require.Zero(t, n.countVotes(secondRivalCount))
+			for _, v := range n.validators {
+				records := v.SyncLog().Records
+				vote := records[len(records)-1]
+				require.Equal(t, ballot == 1, vote.Ballot == ballot+1 && vote.BlockID == n.rivals[leaderIndex].ID, "%s after ballot %d: %+v", v.Self.Name, ballot, vote)
+			}
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Decision struct {
 	isRestored bool
 	// nextBallot is the highest ballot seen or opened. The validator votes in it if it has not yet.
 	nextBallot uint32
+	// splitLeader is the child that the tree chose for a split ballot, whose votes are then followed no more.
+	splitLeader Choice
 
 	// acceptedByPeer is a child that a peer has accepted.
 	acceptedByPeer chain.Hash
@@ -211,7 +213,7 @@ func (d *Decision) AddBackers(kind ClaimKind, choice Choice, backers Set) {
 // validator has moved on already.
 func (d *Decision) NoteSplit(leader Choice) {
 	if !d.highestLock.IsSet() && !d.vote.isAfter(leader) && d.snowball.promote(leader.Child) {
-		d.snowball.isInformed, d.nextBallot = true, max(d.nextBallot, leader.Ballot+1)
+		d.snowball.isInformed, d.nextBallot, d.splitLeader = true, max(d.nextBallot, leader.Ballot+1), leader
 	}
 }
 
@@ -296,7 +298,7 @@ func (d *Decision) followLeadingVote(quorumSize int) {
 	var leader Choice
 	leaderCount := 0
 	for _, candidate := range d.claims {
-		if candidate.kind != Voted || leader.isAfter(candidate.Choice) || d.vote.isAfter(candidate.Choice) {
+		if candidate.kind != Voted || leader.isAfter(candidate.Choice) || d.vote.isAfter(candidate.Choice) || !candidate.isAfter(d.splitLeader) {
 			continue
 		}
 		count := candidate.backers.Count()
