@@ -71,6 +71,7 @@ test too, so it does that only if it has at least k peers. The figure of `snowne
 - Heartbeats travel in queries, so suspicions depend slightly on draws. A suspicion takes 350 ms and dozens of rounds of many validators, of which one draw is a small part. That was so before.
 - An early round can tell its sender of a block that the relay has not brought, so a validator may lock *because* it drew a locker. That is the spread of a lock through first rounds, which
   `TestErrorRateIsBelowEpsilonWhenLocksSpreadThroughFirstRounds` measures in its extreme form, with no relay at all: 0.003 at ε = 0.05.
+- A staggered draw also times the tests of its other heights. Those set the proposer's pace, and so may influence B.
 - A peer on an undetected old disk breaks rule 4, and at most doubles the error of each test that pools it. That too is unchanged.
 
 ## What writing it found

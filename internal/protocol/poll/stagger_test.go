@@ -190,6 +190,21 @@ func TestPoolingNeedsTwelveOfTwentyTalliesAtEachHeight(t *testing.T) {
 	require.EqualValues(t, streamStride+1, s.Counters.SampledAcceptances)
 }
 
+// The yearly bound counts one new test at each height for every k queries, so a smaller round must start none.
+func TestRoundThatStartsNoTestPoolsOnlyBesideAFirstRound(t *testing.T) {
+	for _, startsTests := range []bool{false, true} {
+		s := newStream(t)
+		tip, round := s.lockBlock(streamInterval), &sentRound{Query: message.Query{Round: s.NewStamp(), FromHeight: 2}}
+		slots := s.Peers.DrawLocal(20)
+		for _, slot := range slots {
+			round.receivers = append(round.receivers, s.Peers.GetID(slot))
+		}
+		s.Chain.AddLaterRound(slots, tip.Height, startsTests)
+		s.answerRound(round, round.receivers, fullTally)
+		require.Equal(t, startsTests, s.Chain.GetRoot() == tip, "whether a test was started")
+	}
+}
+
 func TestLateAnswerCausesOneFollowUpRound(t *testing.T) {
 	for silentCount, expectedCount := range []int{0, 1, 1} {
 		s := newStream(t)

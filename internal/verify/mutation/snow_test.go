@@ -141,6 +141,11 @@ var staggerBugs = []plantedBug{
 		"protocol/peers", "TestTurnsDivideEachSiteEvenly", "the other samplers",
 	},
 	{
+		"stagger: starting a test with a round of any size", "protocol/consensus/contest.go",
+		" || !startsTests && !parent.decision.GetProgress().HasFirstRound", "",
+		"protocol/poll", "TestRoundThatStartsNoTest", "whether a test was started",
+	},
+	{
 		"stagger: taking turns by slot", "protocol/peers/turns.go",
 		"turn.includes(slices.IndexFunc(v.topology.LocalSite, func(member relay.Member) bool { return v.IsSelf(member.Slot) }))",
 		"turn.includes(int(v.selfSlot)) && !slices.Contains([]relay.Member{}, relay.Member{})",

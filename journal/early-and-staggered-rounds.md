@@ -1,0 +1,82 @@
+# Early and staggered rounds, and a block every 50 ms
+
+**Problem.** At 5,000 transfers/s, 2,000 validators took 292 ms at the median and 448 ms at p99, and 60 on one machine took 189 and 281. The stage times put 50 ms on half a block
+interval, and 68 ms on evidence and syncs. Messages were also a machine's largest fixed cost: a query and its answer take about 410 µs, and four validators sent 95 a second each.
+
+**Roofline.** With round trips of 30, 50 and 70 ms and a central proposer, a transfer needs 13 ms on average to reach the proposer. A uniform sample has then heard from every site after 50 to 60 ms,
+and a count of the two nearest sites after 15 to 30 ms. With half of a 50 ms interval and two syncs that is about 105 ms by sampling, and 75 ms by counting.
+
+Figures are p50 / p99 in ms. "Model" is `sim load --nodes 600 --cost-scale 0.5 --duration 3s --warm-up 1500ms`, on seed 1 unless stated. [The error bound has its own entry](early-and-staggered-rounds-proof.md).
+
+## Each change, on top of those above it
+
+| Change | Model | Median CPU | Datagrams a second |
+| --- | --- | --- | --- |
+| None | 238 / 328 | 34% | 216 |
+| Early rounds | 218 / 296 | 34% | 216 |
+| A turn at every fourth height | 219 / 301; seeds 2 and 3: 226 / 289, 228 / 307 | 28% | 101 |
+| Pooling from 20 peers, not 12 | 209 / 280; 219 / 280, 220 / 292 | 28% | |
+| A block every 50 ms | 175 / 235 | 34% | 127 |
+
+So staggering pays exactly for the doubled blocks. With `--spread-clients`, where every validator often has a waiting client and the query rate binds, all four together take
+307 / 422 to 193 / 319, and the share of sampled acceptances rises from 78% to over 99%.
+
+## Small rosters count
+
+We expected the same changes to serve 60 validators. They did not: most have a waiting client, and 130 queries a second pay for neither a first round nor a pooling round at 20 blocks a second.
+Sets of backers already decided nearly every height there, so the locks now go through the aggregation tree, for two datagrams a block.
+
+| 60 validators, eight on each fast core | Model | Datagrams a second |
+| --- | --- | --- |
+| Before | 191 / 270 | 283 |
+| The four changes | 195 / 254 | 294 |
+| And the tree | 141 / 193 | 189 |
+
+On real processes, with `scripts/measure-load.sh BINARY 60 5000 12` on 32 idle cores, alternately. Every audit passed.
+
+| | Conflict-free | Conflict groups | CPU of a validator | Datagrams a second |
+| --- | --- | --- | --- | --- |
+| Before | 188 / 286, 182 / 272, 180 / 269 | 195 / 286, 190 / 272, 188 / 269 | 11.4%, 10.5%, 9.3% | 282 |
+| After | 115 / 172, 115 / 179, 115 / 177 | 118 / 171, 120 / 179, 121 / 176 | 11.4%, 11.1%, 10.6% | 173 |
+
+The same holds once many peers are suspected, since the tree avoids them. Validators used to gossip at their whole query rate for as long as the fault lasted. Without that, a paused fifth at 20,000/s
+leaves the median machine at 41% instead of 50%.
+
+## The interval
+
+It is the greatest of three: 150 ms times the rate over 25,000 transfers/s; the old stretch by the time to a decision; and a floor that follows the loads that validators publish.
+
+The third was not planned. With `--cost-scale 1`, and before blocks entered each machine only once, 50 ms gave 440 / 960 where 100 ms gave 296 / 418. The slowest machines saturated, while the
+quorum decided in time, so the proposer saw nothing.
+
+| Floor | Model at `--cost-scale 1`, from the second at which it had settled |
+| --- | --- |
+| Rises while 3% of the validators are over 75% busy | 333 / 460 at 150 ms: too cautious, since a machine with a role is always that busy |
+| Rises while 2% are over 90% busy, and stays while 5% are over 75% (kept) | 310 / 470 at 100 ms |
+
+Loads are a second old, so such a network has a p99 of 700 to 1,000 ms for the first two to four seconds of a load. With the relay by machine, the same run stays at 50 ms, and gives 231 / 329.
+
+## What staggering broke
+
+| Effect | Remedy |
+| --- | --- |
+| A suspicion rests on a number of queries, so detecting a paused fifth took 1,050 ms, over the test's limit of 700 | A late answer causes one plain round at once. At 1% loss that adds 40% more queries; with a fifth silent each such round causes the next. Now 600 to 650 ms |
+| A validator that had pooled for a client lacked tallies for the heights that it had decided before its turn | A turn's draw also serves those |
+| By reading: up to nine undecided heights, each with a set of lockers, would displace the heartbeats from answers | Answers to held queries carry no such set while samples decide |
+| By reading: a validator without a client decides 400 ms late, which looks like congestion | The time to a decision starts at the first pooled round |
+
+A validator without a waiting client serves reads that are about 0.4 s old, where they were 0.25 s old.
+
+## A split that the tie-breaks kept alive
+
+When a site was lost with its proposer, two backups proposed within 30 ms, and the two remaining sites voted 170 to 170. The roots gave the split to the lower ID, and Snowball gives its ties to the better
+rank. Snowball's unstable point is near 58% for the worse rank, which is just where the roots had put it, so the height took eight ballots and 1,270 ms. The roots now prefer the better rank too: two ballots, and 380 ms.
+
+## Not kept
+
+| Idea | Why not |
+| --- | --- |
+| Reporting the locks of undecided heights to the tree when a validator starts counting | No gain on a lost site: p99 584 to 637 ms, against 596 to 637. The wait is for the share of lost queries to rise |
+| Fewer, larger first rounds, so that three pooled peers suffice | Not built. Validators without clients would decide 16 heights late |
+| Pooling from the same machine, or one query for a machine's validators | Not built. Of three neighbours at most one has the turn. A draw of whole machines is a draw of correlated samples, and counts as a quarter of its size |
+| A fixed committee in each site that pushes its tallies to everybody | Not built. The bound would hold, but validators would no longer sample for themselves |
