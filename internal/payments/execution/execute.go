@@ -206,12 +206,6 @@ func (s *State) HasGapMargin(parent *Result, account uint32, accountMargin, shar
 	return s.Ledger.HasGapMargin(overlay, rules, account, accountMargin, sharedMargin)
 }
 
-// HasGapMarginForAll is ledger.Ledger.HasGapMarginForAll for a child of parent, as in GetNonceState.
-func (s *State) HasGapMarginForAll(parent *Result, margin int) bool {
-	overlay, rules := s.getChildBase(parent)
-	return s.Ledger.HasGapMarginForAll(overlay, rules, margin)
-}
-
 // getChildBase returns the overlay, or nil, and the rules with which a child of parent is executed.
 func (s *State) getChildBase(parent *Result) (*ledger.Overlay, ledger.Rules) {
 	if s.isSpeculative(parent) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -9,12 +10,14 @@ import (
 // gapCounts holds the number of gaps of each account that has any.
 type gapCounts struct {
 	counts map[uint32]uint32
+	// large lists the accounts with at least largeGapCount gaps.
+	large []uint32
 	// ranked holds count<<32 | account for each of counts. It is nil until version 1 expires a gap at its total cap.
 	ranked *btree.Set[uint64]
 }
 
 func (c *gapCounts) clone() gapCounts {
-	clone := gapCounts{counts: maps.Clone(c.counts)}
+	clone := gapCounts{counts: maps.Clone(c.counts), large: slices.Clone(c.large)}
 	if c.ranked != nil {
 		clone.ranked = c.ranked.Copy()
 	}
@@ -24,6 +27,11 @@ func (c *gapCounts) clone() gapCounts {
 func (c *gapCounts) getCount(account uint32) int { return int(c.counts[account]) }
 
 func (c *gapCounts) setCount(account uint32, count int) {
+	if index := slices.Index(c.large, account); index < 0 && count >= largeGapCount {
+		c.large = append(c.large, account)
+	} else if index >= 0 && count < largeGapCount {
+		c.large = slices.Delete(c.large, index, index+1)
+	}
 	if c.ranked != nil {
 		c.ranked.Delete(uint64(c.counts[account])<<32 | uint64(account))
 		c.ranked.Insert(uint64(count)<<32 | uint64(account))

@@ -40,12 +40,11 @@ func (f *Forwarder) noteActiveRuns(tip *consensus.Node) {
 		maps.DeleteFunc(runs.extendedAt, func(_ nonceBucket, extendedAt time.Duration) bool { return now-extendedAt >= activeRunLifetime })
 		runs.prunedAt = now
 	}
-	if f.chain.GetState().HasGapMarginForAll(tip.Result, gapMargin) {
-		return
-	}
-	for i := 0; tip.Block != nil && i < len(tip.Block.Transfers); i++ {
+	state := f.chain.GetState()
+	for i := 0; tip.Block != nil && state.Ledger.IsAnyNearGapLimit() && i < len(tip.Block.Transfers); i++ {
 		key := tip.Block.Transfers[i].NonceKey()
-		if f.chain.GetState().HasGapMargin(tip.Result, key.Account, gapMargin, gapMargin) || f.opensGap(key) {
+		if !state.Ledger.IsNearGapLimit(key.Account) || runs.extendedAt[nonceBucket{key.Account, key.Nonce / noncesPerBucket}] == now ||
+			state.HasGapMargin(tip.Result, key.Account, gapMargin, gapMargin) || f.opensGap(key) {
 			continue
 		}
 		if runs.extendedAt == nil {

@@ -31,9 +31,9 @@ func (f *Forwarder) getSealInterval() time.Duration {
 // splitEntries divides pooled entries into a batch of each class, and the loose ones. Those are of accounts near their
 // gap limit, and the proposer must order them by nonce.
 func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount][]*mempool.Entry, loose []*mempool.Entry) {
-	hasGapsForAll := f.chain.GetState().HasGapMarginForAll(f.chain.GetTip().Result, f.pool.Len())
+	accounts := f.chain.GetState().Ledger
 	for _, entry := range entries {
-		if class := getAgeClass(f.step.Now - entry.BornAt); hasGapsForAll || f.hasGapForEachEntry(&f.pool, entry.From) {
+		if class := getAgeClass(f.step.Now - entry.BornAt); !accounts.IsNearGapLimit(entry.From) || f.hasGapForEachEntry(&f.pool, entry.From) {
 			batches[class] = append(batches[class], entry)
 		} else {
 			loose = append(loose, entry)

@@ -42,11 +42,12 @@ func (f *Forwarder) countWaiting(l *link) *waitingCounts {
 	counts := &l.waitingCounts
 	if counts.byAccount == nil || f.step.Now-counts.countedAt >= waitingCountInterval {
 		*counts = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
-		if f.chain.GetState().HasGapMarginForAll(f.chain.GetTip().Result, l.Len()) {
+		accounts := f.chain.GetState().Ledger
+		if !accounts.IsAnyNearGapLimit() {
 			return counts
 		}
 		for entry := range l.All() {
-			if f.isAwaitingNonces(entry) {
+			if accounts.IsNearGapLimit(entry.From) && f.isAwaitingNonces(entry) {
 				counts.add(entry.From)
 			}
 		}
