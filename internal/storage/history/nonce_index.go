@@ -27,11 +27,13 @@ type nonceIndex struct {
 	bucketCount uint32
 	// buckets is nil once the table is on disk.
 	buckets []byte
+	// fills has the used bytes of each bucket. It fits in the processor's cache, so an insertion never waits for its bucket.
+	fills []uint8
 }
 
 func newNonceIndex(maxEntryCount int64) nonceIndex {
 	bucketCount := maxEntryCount/meanBucketLoad + 1
-	return nonceIndex{rand.Uint64(), uint32(bucketCount), make([]byte, bucketCount*bucketSize)}
+	return nonceIndex{rand.Uint64(), uint32(bucketCount), make([]byte, bucketCount*bucketSize), make([]uint8, bucketCount)}
 }
 
 func mixBits(value uint64) uint64 {
@@ -53,21 +55,13 @@ func (x *nonceIndex) insertBlock(block chain.ExecutedBlock, ordinal int) {
 	for index := range block.Transfers {
 		if block.Outcomes[index].UsesNonce() {
 			bucket, fingerprint := x.hashKey(block.Transfers[index].NonceKey())
-			for !insertEntry(x.getBucket(bucket), uint32(fingerprint)<<16|uint32(ordinal+1)) {
+			for x.fills[bucket] == bucketEntryBytes {
 				bucket = (bucket + 1) % x.bucketCount
 			}
+			binary.BigEndian.PutUint32(x.buckets[int(bucket)*bucketSize+int(x.fills[bucket]):], uint32(fingerprint)<<16|uint32(ordinal+1))
+			x.fills[bucket] += entrySize
 		}
 	}
-}
-
-func insertEntry(bucket []byte, entry uint32) bool {
-	for offset := 0; offset < bucketEntryBytes; offset += entrySize {
-		if binary.BigEndian.Uint32(bucket[offset:]) == 0 {
-			binary.BigEndian.PutUint32(bucket[offset:], entry)
-			return true
-		}
-	}
-	return false
 }
 
 // findOrdinals returns the ordinals of the blocks whose entries match the fingerprint of key.

@@ -55,7 +55,7 @@ func (s *segment) seal(files vfs.FileSystem) error {
 	s.syncedLength.Store(length)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.indexOffset, s.index.buckets = length+int64(len(table)), nil
+	s.indexOffset, s.index.buckets, s.index.fills = length+int64(len(table)), nil, nil
 	return nil
 }
 

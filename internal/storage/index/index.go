@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"math/bits"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -82,6 +83,7 @@ func Open(files vfs.FileSystem, directory string) (*Index, error) {
 		L0CompactionThreshold: compactedRunCount, L0StopWritesThreshold: 1 << 20, LBaseMaxBytes: 64 << 20,
 		EventListener: &pebble.EventListener{BackgroundError: x.recordFailure, DataCorruption: func(info pebble.DataCorruptionInfo) { x.recordFailure(info.Details) }},
 	}
+	x.options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
 	x.options.Experimental.FileCacheShards, x.options.Experimental.ReadSamplingMultiplier = 1, -1
 	x.options.Levels[0].BlockSize, x.options.TargetFileSizes[0] = 16<<10, 8<<20
 	x.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

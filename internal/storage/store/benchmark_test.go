@@ -116,3 +116,28 @@ func measureHeap() int64 {
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.HeapAlloc)
 }
+
+// BenchmarkHistoryAtThePeak appends the blocks of 30,000 transfers a second to a history that prunes. Use -benchtime 1500x.
+func BenchmarkHistoryAtThePeak(b *testing.B) {
+	const blockTransfers = 4500
+	dataStore, random := openBenchmarkStore(b, b.TempDir(), store.Options{RetentionBytes: 256 << 20, IsStaged: true}), rand.New(rand.NewPCG(1, 1))
+	outcomes := slices.Repeat([]chain.Outcome{chain.Accepted}, blockTransfers)
+	transfers, header := storetest.BuildBlock(random, 1, chain.Hash{}, blockTransfers).Transfers, chain.Header{Format: chain.Format1, Rules: chain.Rules2, OutcomesHash: chain.HashOutcomes(outcomes)}
+	var buildTime, appendTime time.Duration
+	startCPU := getCPUTime(b)
+	for b.Loop() {
+		startedAt := time.Now()
+		for index := range transfers {
+			transfers[index].Nonce += blockTransfers
+		}
+		header.Height++
+		block := chain.NewBlock(header, nil, transfers)
+		header.Parent, buildTime, startedAt = block.ID, buildTime+time.Since(startedAt), time.Now()
+		require.NoError(b, dataStore.History.Append(chain.ExecutedBlock{Block: block, Outcomes: outcomes}))
+		appendTime += time.Since(startedAt)
+		time.Sleep(2 * time.Millisecond) // The syncs keep up, as they do between real blocks.
+	}
+	require.NoError(b, dataStore.History.Sync())
+	b.ReportMetric(float64(getCPUTime(b)-startCPU-buildTime)/float64(b.N*blockTransfers), "cpu-ns/transfer")
+	b.ReportMetric(float64(appendTime)/float64(b.N*blockTransfers), "append-ns/transfer")
+}
