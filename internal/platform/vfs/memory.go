@@ -383,3 +383,5 @@ func (f *memoryFile) GetSize() (int64, error) {
 }
 
 func (f *memoryFile) Close() error { return nil }
+
+func (*memoryFile) DropCache(int64) {}

@@ -42,3 +42,9 @@ func (OS) GetFileID(path string) (FileID, error) {
 	}
 	return id, nil
 }
+
+func (f osFile) DropCache(length int64) {
+	if length > 0 { // 0 would mean the whole file.
+		_ = unix.Fadvise(int(f.Fd()), 0, length, unix.FADV_DONTNEED)
+	}
+}

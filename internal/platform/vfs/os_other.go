@@ -12,3 +12,5 @@ func syncData(file *os.File) error { return file.Sync() }
 
 // GetFileID implements FileSystem.
 func (OS) GetFileID(path string) (FileID, error) { return getInodeID(path) }
+
+func (osFile) DropCache(int64) {}

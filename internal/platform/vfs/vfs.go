@@ -91,6 +91,8 @@ type File interface {
 	Truncate(size int64) error
 	Sync() error
 	GetSize() (int64, error)
+	// DropCache lets the kernel reuse the memory of the synced pages among the first length bytes. It is only advice.
+	DropCache(length int64)
 }
 
 // ReadFile returns the contents of the file at path.

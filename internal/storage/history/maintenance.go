@@ -25,6 +25,8 @@ const (
 	maxUnsealedSegments = 8
 	// maxOpenSegments covers the default retention. Older sealed segments are opened for each read.
 	maxOpenSegments = 24
+	// cachedBytes of the newest blocks stay in the page cache, which is 6 s at 30,000 transfers a second.
+	cachedBytes = 16 << 20
 	// meanSyncIntervalBytes keeps each background sync short.
 	meanSyncIntervalBytes = 2 << 20
 )
@@ -213,8 +215,23 @@ func (h *History) maintainSegments() error {
 	if err := h.maintainLists(); errors.Is(err, storage.ErrSyncFailed) {
 		return err
 	}
+	defer h.dropOldPages()
 	// Pruning comes next, since it needs no space and frees some.
 	return errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
+}
+
+// dropOldPages frees about as many pages after each sync as were written before it, so that the next blocks reuse
+// them. A virtual machine pays ten times as much for a page that has been free for long. An archive reads its old blocks.
+func (h *History) dropOldPages() {
+	keptBytes := int64(cachedBytes)
+	for _, segment := range slices.Backward(*h.localSegments.Load()) {
+		_, length := segment.getExtent()
+		if end := min(length-keptBytes, segment.syncedLength.Load()); end > segment.droppedLength && !h.isArchive.Load() {
+			segment.file.DropCache(end)
+			segment.droppedLength = end
+		}
+		keptBytes = max(0, keptBytes-length)
+	}
 }
 
 // releaseOldDescriptors closes the files of the sealed segments below the newest maxOpenSegments.

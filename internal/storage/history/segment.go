@@ -55,6 +55,9 @@ type segment struct {
 	// object is nil unless the segment is a stub.
 	object *stubObject
 
+	// droppedLength is the last argument of the file's DropCache. maintenanceMutex guards it.
+	droppedLength int64
+
 	isFinished atomic.Bool
 	// hasUnverifiedLinks is set from loadSealed until verifyLinks.
 	hasUnverifiedLinks atomic.Bool

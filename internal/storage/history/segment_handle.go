@@ -68,6 +68,13 @@ func (h *segmentHandle) Sync() error {
 	return err
 }
 
+func (h *segmentHandle) DropCache(length int64) {
+	_, _ = useFile(h, func(file vfs.File) (struct{}, error) { // A file that cannot be opened has nothing to drop.
+		file.DropCache(length)
+		return struct{}{}, nil
+	})
+}
+
 // releaseDescriptor is idempotent. The segment must be sealed.
 func (h *segmentHandle) releaseDescriptor() error { return h.closeFile(false) }
 

@@ -334,3 +334,5 @@ func (f *file) GetSize() (int64, error) {
 }
 
 func (f *file) Close() error { return f.process.closeResource(f.handle) }
+
+func (*file) DropCache(int64) {}
