@@ -25,7 +25,7 @@ var loadFaults = map[string]loadFault{
 		return c.resumeNodes
 	},
 	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
-		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay = 200 * time.Millisecond })
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay, n.sickness.loss = 200*time.Millisecond, 0.05 })
 	},
 	"lossy-fifth": func(c *Cluster, _ *LoadOptions) func() {
 		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.loss = 0.2 })
