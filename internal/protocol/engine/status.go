@@ -188,6 +188,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Stalled, fmt.Sprintf("no block accepted for %s", idleTime.Round(time.Second))
 	case e.forwarder.GetUnackedTime(now) > max(minUnackedTime, maxFailedRoutes*e.peers.GetAnswerTimeout()):
 		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(100*time.Millisecond))
+	case e.peers.GetDegradedRoundTrip() > 2*e.step.Timing.DegradedRoundTrip:
+		return Lagging, fmt.Sprintf("its link is slow: even its own site takes over %s to answer", e.step.Timing.DegradedRoundTrip)
 	case e.peers.GetLossShare() > maxLossShare:
 		return Lagging, fmt.Sprintf("%.0f%% of its queries get no answer in time", 100*e.peers.GetLossShare())
 	case diskWait != "":

@@ -18,7 +18,7 @@ type undecodableBlock struct {
 func (e *Engine) findUndecodableBlock() *Disagreement {
 	last := e.undecodable
 	slot, found := e.peers.GetRoster().FindSlot(last.from)
-	if last.err == nil || last.receivedAt < e.gates.GetLastProgressAt() || !found || !e.peers.IsLive(slot) {
+	if last.err == nil || last.receivedAt < e.gates.GetLastProgressAt() || !found || !e.peers.IsHeard(slot) {
 		return nil
 	}
 	return &Disagreement{Height: e.chain.GetTip().Height + 1, Proposer: e.peers.GetRoster().GetMember(slot).Name, Cause: "cannot decode it: " + last.err.Error()}

@@ -12,8 +12,10 @@ const (
 	MediumLoad
 	HighLoad
 	FullLoad
+	// degradedBit is the counter's next bit.
+	degradedBit = 4
 	// BeatIncrement is what one Beat adds to a counter.
-	BeatIncrement = 4
+	BeatIncrement = 8
 )
 
 // minBusyShares has the busy share at which each Load begins.
@@ -48,4 +50,14 @@ func (m *LoadMeter) AddSample(busyShare float64) Load {
 func (t *Table) SetOwnLoad(load Load) { t.ownLoad = load }
 
 // GetLoad returns the last Load that the validator in slot is known to have published.
-func (t *Table) GetLoad(slot roster.Slot) Load { return Load(t.getCounter(int(slot)) % BeatIncrement) }
+func (t *Table) GetLoad(slot roster.Slot) Load { return Load(t.getCounter(int(slot)) % degradedBit) }
+
+// SetOwnDegraded sets whether the next Beat publishes that the node's link is slow.
+func (t *Table) SetOwnDegraded(isDegraded bool) {
+	if t.ownFlags = 0; isDegraded {
+		t.ownFlags = degradedBit
+	}
+}
+
+// IsDegraded reports whether the last known beat of the validator in slot says that its link is slow.
+func (t *Table) IsDegraded(slot roster.Slot) bool { return t.getCounter(int(slot))&degradedBit != 0 }

@@ -12,11 +12,12 @@ func TestEveryBeatCarriesTheLoadAcrossAWrapOfTheCounter(t *testing.T) {
 	origin.ResetSlot(0, 0)
 	peer.ResetSlot(0, 0)
 	for now := time.Duration(1); now < 1<<15; now++ {
-		load := Load(now * now / 7 % BeatIncrement)
+		load := Load(now * now / 7 % degradedBit)
 		origin.SetOwnLoad(load)
+		origin.SetOwnDegraded(now%3 == 0)
 		origin.Beat(now, 0)
 		peer.Merge(now, origin.AppendSegment(nil, 100))
-		require.True(t, peer.GetLoad(0) == load && peer.GetLastAdvance(0) == now, "beat %d", now)
+		require.True(t, peer.GetLoad(0) == load && peer.IsDegraded(0) == (now%3 == 0) && peer.GetLastAdvance(0) == now, "beat %d", now)
 	}
 }
 

@@ -56,6 +56,7 @@ type Table struct {
 	marks    []queryMark // Oldest first, at most MaxTimeout old.
 	nextSlot int
 	ownLoad  Load
+	ownFlags uint16
 }
 
 // ResetSlot gives slot to a new validator, which is trusted until it times out.
@@ -87,7 +88,7 @@ func (t *Table) setCounter(now time.Duration, slot int, counter uint16) {
 
 // Beat advances the node's own counter. After a restart, Merge brings back the value it had reached.
 func (t *Table) Beat(now time.Duration, slot roster.Slot) {
-	t.setCounter(now, int(slot), max(t.getCounter(int(slot))/BeatIncrement*BeatIncrement+BeatIncrement, BeatIncrement)+uint16(t.ownLoad))
+	t.setCounter(now, int(slot), max(t.getCounter(int(slot))/BeatIncrement*BeatIncrement+BeatIncrement, BeatIncrement)+uint16(t.ownLoad)+t.ownFlags)
 }
 
 // KeepLive keeps the node's own slot unsuspected in this table, and leaves its counter still for its peers.

@@ -156,7 +156,7 @@ func (m *Membership) requestLeaveFromBehind() {
 	}
 	m.askedAt = m.step.Now
 	for slot := range roster.Slot(m.peers.GetRoster().SlotCount()) {
-		if m.peers.IsLive(slot) && !m.peers.IsSelf(slot) {
+		if m.peers.IsHeard(slot) && !m.peers.IsSelf(slot) {
 			m.sendChange(slot, chain.RosterChange{Kind: chain.Leave, RequestHeight: height, Validator: m.step.Self})
 		}
 	}

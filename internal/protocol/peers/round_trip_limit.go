@@ -47,6 +47,7 @@ func (l *roundTripLimit) clampRoundTrip(now time.Duration, peer chain.ValidatorI
 
 // NotePeerRoundTrip is NoteRoundTrip for an answer of peer.
 func (v *View) NotePeerRoundTrip(peer chain.ValidatorID, roundTrip time.Duration) {
+	v.noteOwnLink(peer, roundTrip)
 	if v.hasRemoteSites && 5*len(v.topology.LocalSite) >= 2*v.GetSpan().Size {
 		roundTrip = v.roundTripLimit.clampRoundTrip(v.step.Now, peer, roundTrip)
 	}

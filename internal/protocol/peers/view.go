@@ -28,11 +28,13 @@ type View struct {
 	chain *consensus.Chain
 	*Delays
 	roundTripLimit roundTripLimit
+	ownLink        ownLink
 
 	// roster is the one that the arrays below are indexed by.
 	roster *roster.Roster
 	table  liveness.Table
-	live   []bool
+	// A member is live, degraded or suspected.
+	live, degraded []bool
 	// receipts has the highest vote sequence heard from each member. It exposes an old disk.
 	receipts map[chain.ValidatorID]message.Receipt
 	// selfSlot is valid if self is not nil.
@@ -76,7 +78,7 @@ func (v *View) AdoptRoster(isNewEpoch bool) (replaced []roster.Slot) {
 	previous, next := v.roster, v.chain.GetState().Roster
 	for slot := range roster.Slot(next.SlotCount()) {
 		if int(slot) == len(v.live) {
-			v.live = append(v.live, true)
+			v.live, v.degraded = append(v.live, true), append(v.degraded, false)
 		} else if previous.GetMember(slot).From == next.GetMember(slot).From {
 			continue
 		} else if previous.GetMember(slot).ID != next.GetMember(slot).ID {
@@ -107,7 +109,7 @@ func (v *View) IsSelf(slot roster.Slot) bool { return v.self != nil && slot == v
 // IsMember reports whether the node counts at height.
 func (v *View) IsMember(height uint64) bool { return v.self != nil && v.self.IsActive(height) }
 
-// IsLive reports whether the member in slot is not suspected.
+// IsLive reports whether the member in slot is neither suspected nor avoided as degraded.
 func (v *View) IsLive(slot roster.Slot) bool { return v.live[slot] }
 
 // IsConfirmed reports whether there is recent evidence that the member in slot runs, which IsLive does not need.
@@ -162,12 +164,15 @@ func (v *View) KeepSelfLive() {
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {
 	if v.self != nil && isFit {
+		v.table.SetOwnDegraded(v.ownLink.isDegraded)
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}
 	v.table.Refresh(v.step.Now, v.closedQueryCount, v.lastClosedAt)
-	for slot, wasLive := range v.live {
-		if isLive := v.table.IsLive(roster.Slot(slot)); isLive != wasLive {
-			v.live[slot], v.isStale = isLive, true
+	avoidsDegraded := v.canAvoidDegraded()
+	for slot := range roster.Slot(len(v.live)) {
+		isDegraded := avoidsDegraded && v.table.IsLive(slot) && v.table.IsDegraded(slot)
+		if isLive := v.table.IsLive(slot) && !isDegraded; isLive != v.live[slot] || isDegraded != v.degraded[slot] {
+			v.live[slot], v.degraded[slot], v.isStale = isLive, isDegraded, true
 		}
 	}
 	v.expireDemotions()
@@ -229,7 +234,7 @@ func (v *View) rebuildSites() {
 		if index < 0 {
 			index, siteNames, sites = len(sites), append(siteNames, member.Site), append(sites, nil)
 		}
-		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsBusy: v.busy.contains(slot), Machine: uint64(v.GetProfile(slot).Machine)})
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: v.busy.contains(slot), Machine: uint64(v.GetProfile(slot).Machine)})
 	}
 	v.topology = relay.Topology{
 		Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:],

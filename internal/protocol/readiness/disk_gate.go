@@ -205,7 +205,7 @@ func (g *Gates) hasEnoughWitnesses() bool {
 	// A pause makes every peer a suspect, so each first gets the time that it would get after a start.
 	awaitsSuspects := disk.closedAt > 0 && !g.step.AwaitDeadline(disk.closedAt+max(liveness.MinTimeout, g.peers.GetAnswerTimeout()))
 	for slot := range roster.Slot(members.SlotCount()) {
-		if (awaitsSuspects || g.peers.IsLive(slot)) && !disk.witnesses.Contains(slot) && g.isActiveMember(slot) {
+		if (awaitsSuspects || g.peers.IsHeard(slot)) && !disk.witnesses.Contains(slot) && g.isActiveMember(slot) {
 			return g.step.AwaitDeadline(disk.witnessDeadline)
 		}
 	}

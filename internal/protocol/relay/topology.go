@@ -10,6 +10,8 @@ import (
 type Member struct {
 	Slot roster.Slot
 	Live bool
+	// IsDegraded says that the member is not Live, but receives blocks. It relays them only if there is no alternative.
+	IsDegraded bool
 	// IsBusy says that its machine should relay for no other, if there is an alternative.
 	IsBusy bool
 	// Machine is equal for the members of one machine, or 0 for one that is alone.
@@ -72,6 +74,13 @@ func newSite(members []Member) *site {
 		if host.slots = append(host.slots, member.Slot); member.Live {
 			host.liveSlots, host.isBusy = append(host.liveSlots, member.Slot), host.isBusy || member.IsBusy
 		}
+	}
+	for _, member := range members {
+		if !member.IsDegraded {
+			continue
+		}
+		host := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.holdsSlot(member.Slot) })]
+		host.liveSlots, host.isBusy = append(host.liveSlots, member.Slot), host.isBusy || !host.isLive()
 	}
 	// The roots are spread evenly, and those of one tree are half of the site apart, since consecutive
 	// machines often fail together. A change of one machine moves few of them.
@@ -148,7 +157,7 @@ func (t *Topology) listSiblings() (slots []roster.Slot) {
 		return nil
 	}
 	for _, member := range t.LocalSite {
-		if member.Machine == t.LocalSite[index].Machine && member.Live && member.Slot != t.Self {
+		if member.Machine == t.LocalSite[index].Machine && (member.Live || member.IsDegraded) && member.Slot != t.Self {
 			slots = append(slots, member.Slot)
 		}
 	}

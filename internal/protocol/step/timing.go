@@ -21,6 +21,8 @@ type Timing struct {
 	// Routes avoid a peer for MinPenalty after one missing acknowledgement, and twice as long after each further
 	// one, up to MaxPenalty. MinRacingPenalty outlasts the next height of a race, which would otherwise time out too.
 	MinPenalty, MinRacingPenalty, MaxPenalty time.Duration
+	// A node whose every round trip exceeds DegradedRoundTrip is degraded.
+	DegradedRoundTrip time.Duration
 
 	// The failure detector, in packages peers and propose.
 
@@ -84,6 +86,7 @@ func DefaultTiming() Timing {
 		TimeoutMargin: 20 * time.Millisecond,
 		AckHalfLife:   2 * time.Second,
 		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
+		DegradedRoundTrip: 150 * time.Millisecond,
 
 		ProbeInterval: 100 * time.Millisecond, OfferLifetime: 300 * time.Millisecond,
 		MaxLateness:    200 * time.Millisecond,

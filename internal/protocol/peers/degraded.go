@@ -1,0 +1,85 @@
+package peers
+
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/snow"
+)
+
+// A validator behind a slow link answers, so nobody suspects it, and each of its roles delays others until a timeout.
+// It can tell by itself, since even its nearest peer answers late. It then publishes that it is degraded, and its peers
+// route around it as around a suspect. But it still gets the blocks, and is not evicted. journal/degraded-links.md has the measurements.
+const (
+	// If over maxDegradedShare of the live members are degraded, the network is slow, and nobody is avoided.
+	maxDegradedShare = 0.3
+	// A verdict rests on at least minSlowAnswerCount answers.
+	minSlowAnswerCount = 3
+)
+
+// ownLink describes the answers since the last fast one. Load rarely delays all answers, so this measures the link.
+type ownLink struct {
+	fastAt, firstSlowAt time.Duration
+	slowCount           int
+	// hasLocalAnswer distinguishes a slow link from a distant site.
+	hasLocalAnswer bool
+	lastRoundTrip  time.Duration
+	isDegraded     bool
+}
+
+func (v *View) noteOwnLink(peer chain.ValidatorID, roundTrip time.Duration) {
+	l, now, threshold := &v.ownLink, v.step.Now, v.step.Timing.DegradedRoundTrip
+	if machine := v.step.Profiles[peer].Machine; machine != 0 && machine == v.step.Profiles[v.step.Self.ID].Machine {
+		return
+	}
+	if l.isDegraded {
+		threshold -= threshold / 4
+	}
+	if roundTrip < threshold {
+		*l = ownLink{fastAt: now}
+		return
+	}
+	if l.slowCount++; l.slowCount == 1 {
+		l.firstSlowAt = now
+	}
+	l.hasLocalAnswer, l.lastRoundTrip = l.hasLocalAnswer || v.IsLocal(peer), roundTrip
+	// The answers that have waited out a pause of this process arrive together.
+	l.isDegraded = l.hasLocalAnswer && l.slowCount >= minSlowAnswerCount && now-l.firstSlowAt >= threshold/2 && now-l.fastAt >= 2*threshold
+}
+
+// GetDegradedRoundTrip returns the node's latest round trip if its peers avoid it as degraded, and otherwise 0.
+func (v *View) GetDegradedRoundTrip() time.Duration {
+	if v.self == nil || !v.degraded[v.selfSlot] {
+		return 0
+	}
+	return v.ownLink.lastRoundTrip
+}
+
+// IsHeard reports whether the heartbeat of the member in slot advances. Unlike IsLive, that holds for a degraded member.
+func (v *View) IsHeard(slot roster.Slot) bool { return v.live[slot] || v.degraded[slot] }
+
+// canAvoidDegraded reports whether few members are degraded, and the other live ones are a quorum at every undecided height.
+func (v *View) canAvoidDegraded() bool {
+	degradedCount := 0
+	for slot := range roster.Slot(len(v.live)) {
+		if v.table.IsLive(slot) && v.table.IsDegraded(slot) {
+			degradedCount++
+		}
+	}
+	if degradedCount == 0 {
+		return false
+	}
+	for _, span := range v.roster.ListSpans(v.chain.GetRoot().Height + 1) {
+		healthyCount := 0
+		for slot := range roster.Slot(len(v.live)) {
+			if v.table.IsLive(slot) && !v.table.IsDegraded(slot) && v.roster.GetMember(slot).IsActive(max(span.From, v.chain.GetRoot().Height+1)) {
+				healthyCount++
+			}
+		}
+		if healthyCount < snow.GetQuorumSize(v.step.Parameters.Theta, span.Size) || float64(degradedCount) > maxDegradedShare*float64(healthyCount+degradedCount) {
+			return false
+		}
+	}
+	return true
+}

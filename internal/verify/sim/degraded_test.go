@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/protocol/engine"
+)
+
+func delayLinks(nodes []*node, delay time.Duration) {
+	for _, n := range nodes {
+		n.sickness.delay = delay
+	}
+}
+
+func (c *Cluster) requireLiveCount(t *testing.T, expected int) {
+	t.Helper()
+	for _, n := range c.nodes {
+		require.Equal(t, expected, n.status.LiveCount, n.name)
+	}
+}
+
+func TestSlowFifthIsAvoidedButKeepsUpAndStaysInTheRoster(t *testing.T) {
+	t.Parallel()
+	config := newReferenceConfig(1, 15)
+	config.parameters.EvictionTimeoutMs = 3000
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	c.startLoad(100, time.Second)
+	slow := c.listBestRanked(3)
+	delayLinks(slow, 200*time.Millisecond)
+	c.runFor(8 * time.Second)
+	c.requireLiveCount(t, 12)
+	for _, n := range slow {
+		require.Equal(t, engine.Lagging, n.status.Health, n.name)
+		require.Equal(t, 15, n.status.RosterSize)
+		require.Less(t, len(c.checker.accepted)-int(n.status.DurableHeight), 20, n.name)
+	}
+	c.endSicknesses()
+	c.runFor(time.Second)
+	c.requireLiveCount(t, 15)
+	require.NoError(t, c.findLateTransfer(t, 0))
+}
+
+func TestDegradedValidatorsCountOnceTheQuorumNeedsThem(t *testing.T) {
+	t.Parallel()
+	c := startOnReferenceMachines(t, 1, 1)
+	delayLinks(c.nodes[:3], 200*time.Millisecond)
+	c.runFor(2 * time.Second)
+	for _, n := range c.nodes[3:8] {
+		n.crash()
+	}
+	c.requireProgress(20, 15*time.Second)
+	require.NoError(t, c.checker.violation)
+}
+
+func TestNobodyIsAvoidedIfAllLinksOrAWholeSiteAreSlow(t *testing.T) {
+	t.Parallel()
+	c := startOnReferenceMachines(t, 1, 1)
+	delayLinks(c.nodes, 100*time.Millisecond)
+	c.runFor(5 * time.Second)
+	c.requireLiveCount(t, 15)
+
+	config := newReferenceConfig(1, 6)
+	config.sites = []int{0, 1, 0, 0, 0, 0}
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	delayLinks(c.nodes[1:2], 200*time.Millisecond)
+	c.startLoad(100, 5*time.Second)
+	c.requireLiveCount(t, 6)
+}
