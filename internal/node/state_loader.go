@@ -42,7 +42,9 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 		}
 		state, err := l.states.DecodeSnapshot(manifests[0].Height)
 		if err == nil {
-			if summary := state.Summarize(); !l.states.IsProven(summary) {
+			// The history lacks the block of a snapshot that was checked when it was downloaded.
+			summary := state.Summarize()
+			if !l.states.IsProven(summary) && (l.storage.History.HoldsHeight(state.Height) || l.states.IsSuspect(state.Height)) {
 				return l.recomputeState(ctx, state.Height, summary.Commitments)
 			}
 		}
@@ -65,7 +67,7 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 }
 
 // recomputeState returns the right state at height, that of the newest snapshot, whose hashes stored are unproven. It
-// replaces that snapshot if it is wrong, and holds one ledger at a time. One that was downloaded has been checked already. The node waits
+// replaces that snapshot if it is wrong, and holds one ledger at a time. The node waits
 // for peers to supply the blocks or the snapshot: without a limit if a faulty release may have written it.
 // If none helps, it returns the stored state, and the node serves no reads until a block has proven it.
 func (l *stateLoader) recomputeState(ctx context.Context, height uint64, stored execution.Commitments) (*execution.State, error) {

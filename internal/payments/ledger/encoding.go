@@ -89,7 +89,7 @@ func (l *Ledger) decodeAccounts(page []byte, firstIndex, endIndex int) error {
 func (l *Ledger) readRanges(varints *varintReader, firstIndex, endIndex int) error {
 	table, previous := &l.ranges, nonceRange{account: uint32(firstIndex)}
 	chunk := make([]nonceRange, 0, maxChunkLength)
-	for index := 0; len(varints.data) > 0; index++ {
+	for index := 0; !varints.isAtEnd(); index++ {
 		accountDelta, state := varints.readVarint(), varints.readVarint()
 		if accountDelta >= uint64(endIndex)-uint64(previous.account) || state > uint64(NonceExpired) {
 			return fmt.Errorf("nonce range %d has an invalid account delta %d or state %d", index, accountDelta, state)
@@ -106,7 +106,7 @@ func (l *Ledger) readRanges(varints *varintReader, firstIndex, endIndex int) err
 		if !isLowest && !isSeparate || !l.isRangeValid(current) {
 			return fmt.Errorf("account %d cannot have nonces %d to %d in state %d", current.account, current.first, current.last, state)
 		}
-		if chunk = append(chunk, current); len(chunk) == maxChunkLength || len(varints.data) == 0 {
+		if chunk = append(chunk, current); len(chunk) == maxChunkLength || varints.isAtEnd() {
 			table.ranges.appendChunk(chunk)
 			chunk = chunk[:0]
 		}
@@ -136,18 +136,20 @@ func (l *Ledger) isRangeValid(candidate nonceRange) bool {
 
 // varintReader reads unsigned varints of minimal length. After an error it returns zeros.
 type varintReader struct {
-	data []byte
-	err  error
+	data   []byte
+	offset int
+	err    error
 }
 
 func (r *varintReader) readVarint() uint64 {
-	value, length := binary.Uvarint(r.data)
-	if length <= 0 || length > 1 && r.data[length-1] == 0 {
-		r.data, r.err = nil, errMalformedVarint
+	value, length := binary.Uvarint(r.data[r.offset:])
+	if r.offset += length; length <= 0 || length > 1 && r.data[r.offset-1] == 0 {
+		r.offset, r.err = len(r.data), errMalformedVarint
 		return 0
 	}
-	r.data = r.data[length:]
 	return value
 }
+
+func (r *varintReader) isAtEnd() bool { return r.offset == len(r.data) }
 
 var errMalformedVarint = errors.New("a varint is truncated, too large or not of minimal length")
