@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// buildReorderedBlocks returns blocks in which each transfer is up to two blocks late, as when clients send to all validators.
-func buildReorderedBlocks(accountCount, blockSize, blockCount int, isUniform bool) [][]chain.Transfer {
+// buildReorderedBlocks returns blocks in which each transfer is up to lateBlockCount blocks late, as when clients send to all validators.
+func buildReorderedBlocks(accountCount, blockSize, blockCount, lateBlockCount int, isUniform bool) [][]chain.Transfer {
 	random := rand.New(rand.NewPCG(uint64(accountCount), 2))
 	zipf := rand.NewZipf(random, 1.1, 1, uint64(accountCount-1))
 	drawAccount := func() uint32 {
@@ -25,7 +25,7 @@ func buildReorderedBlocks(accountCount, blockSize, blockCount int, isUniform boo
 	for index := range transfers {
 		from := drawAccount()
 		transfers[index] = buildTransfer(from, drawAccount(), 1, nonces[from])
-		transfers[index].Reference = uint64(index + random.IntN(2*blockSize))
+		transfers[index].Reference = uint64(index + random.IntN(1+lateBlockCount*blockSize))
 		nonces[from]++
 	}
 	slices.SortFunc(transfers, func(a, b chain.Transfer) int { return cmp.Compare(a.Reference, b.Reference) })
@@ -36,9 +36,12 @@ func buildReorderedBlocks(accountCount, blockSize, blockCount int, isUniform boo
 func BenchmarkPipeline(b *testing.B) {
 	const blockSize, blockCount, ledgerCount, ancestorCount = 3000, 300, 4, 2
 	for _, accountCount := range []int{1_000_000, 30_000_000} {
-		for _, senders := range []string{"zipf", "uniform"} {
-			b.Run(fmt.Sprint(senders, "_", accountCount), func(b *testing.B) {
-				blocks, rules := buildReorderedBlocks(accountCount, blockSize, blockCount, senders == "uniform"), DefaultRuleTable()[chain.Rules2]
+		for _, pattern := range []struct {
+			name           string
+			lateBlockCount int
+		}{{"ordered", 0}, {"zipf", 2}, {"backlog", 60}, {"uniform", 2}} {
+			b.Run(fmt.Sprint(pattern.name, "_", accountCount), func(b *testing.B) {
+				blocks, rules := buildReorderedBlocks(accountCount, blockSize, blockCount, pattern.lateBlockCount, pattern.name == "uniform"), DefaultRuleTable()[chain.Rules2]
 				var elapsed time.Duration
 				for b.Loop() {
 					b.StopTimer()
