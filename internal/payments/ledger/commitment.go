@@ -27,7 +27,7 @@ func (l *Ledger) ComputeFormat0Commitment() chain.Hash {
 	for _, account := range l.accounts {
 		writeRecord(account.balance, account.nextNonce)
 	}
-	for current := range l.ranges.ranges.iterateFrom(nonceRange{}) {
+	for current := range l.ranges.freezeRanges()().iterateFrom(nonceRange{}) {
 		writeRecord(uint64(current.account), uint64(current.state), current.first, current.last)
 	}
 	_ = writer.Flush()

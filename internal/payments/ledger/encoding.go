@@ -20,7 +20,7 @@ const (
 func (l *Ledger) AppendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, encodingVersion, 0, 0, 0, 0)
 	bodyOffset := len(buffer)
-	buffer = appendAccounts(buffer, l.accounts, 0, l.ranges.ranges)
+	buffer = appendAccounts(buffer, l.accounts, 0, l.ranges.freezeRanges()())
 	binary.BigEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
 	return buffer
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -32,43 +31,43 @@ func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts[index].ne
 
 // GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
 func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState {
-	nextNonce := l.GetNextNonce(key.Account)
-	// Nonces outside l.ranges are used if they are below the account's next nonce, and unused otherwise.
-	if key.Nonce == maxNonce || key.Nonce < nextNonce && (l.ranges.hasExpiredRanges || l.ranges.gapCounts.getCount(key.Account) > 0) {
-		if stored, found := l.ranges.ranges.findFloor(getSearchKey(key)); found && stored.contains(key) {
-			return stored.state
-		}
+	if word, bit := locateNonce(key.Account, key.Nonce); key.Nonce >= l.GetNextNonce(key.Account) && key.Nonce != maxNonce || l.getUnusableBits(word)&bit == 0 {
+		return NonceUnused
 	}
-	if key.Nonce < nextNonce {
-		return NonceUsed
-	}
-	return NonceUnused
+	return l.getUnusableState(key)
 }
 
-// useRuns marks disjoint runs of unused nonces as used. It sorts them, so that each chunk is rewritten once.
-// The caller updates the counts of gaps.
-func (l *Ledger) useRuns(runs []nonceRange) {
-	slices.SortFunc(runs, compareRanges)
+// getUnusableState tells whether a nonce that is not unused has expired.
+func (l *Ledger) getUnusableState(key chain.NonceKey) NonceState {
+	if l.ranges.hasExpiredRanges {
+		if stored, found := l.ranges.ranges.findFloor(getSearchKey(key)); found && stored.contains(key) && stored.state == NonceExpired {
+			return NonceExpired
+		}
+	}
+	return NonceUsed
+}
+
+// useRuns marks sorted, disjoint runs of one account's unused nonces as used. nextNonce is the account's as of s.
+func (s rangeSet) useRuns(runs []nonceRange, nextNonce uint64) {
 	var remaining, merged []nonceRange
 	for len(runs) > 0 {
-		draft := l.ranges.ranges.openChunk(runs[0])
+		draft := s.openChunk(runs[0])
 		remaining, merged = draft.ranges, merged[:0]
 		for ; len(runs) > 0 && draft.covers(runs[0]); runs = runs[1:] {
 			for ; len(remaining) > 0 && compareRanges(remaining[0], runs[0]) <= 0; remaining = remaining[1:] {
 				merged = append(merged, remaining[0])
 			}
-			merged = l.useRun(merged, runs[0])
+			merged, nextNonce = useRun(merged, runs[0], nextNonce), max(nextNonce, getSuccessor(runs[0].last))
 		}
 		merged = append(merged, remaining...)
 		draft.ranges = merged
-		l.ranges.ranges.storeChunk(draft)
+		s.storeChunk(draft)
 	}
 }
 
 // useRun applies run to ranges, which end with the last one that starts at or before it.
-func (l *Ledger) useRun(ranges []nonceRange, run nonceRange) []nonceRange {
-	nextNonce := &l.accounts[run.account].nextNonce
-	if run.first < *nextNonce {
+func useRun(ranges []nonceRange, run nonceRange, nextNonce uint64) []nonceRange {
+	if run.first < nextNonce {
 		gap := ranges[len(ranges)-1]
 		if ranges = ranges[:len(ranges)-1]; run.first > gap.first {
 			ranges = append(ranges, nonceRange{account: run.account, first: gap.first, last: run.first - 1})
@@ -76,13 +75,12 @@ func (l *Ledger) useRun(ranges []nonceRange, run nonceRange) []nonceRange {
 		if run.last < gap.last {
 			ranges = append(ranges, nonceRange{account: run.account, first: run.last + 1, last: gap.last})
 		}
-	} else if run.first > *nextNonce {
-		ranges = append(ranges, nonceRange{account: run.account, first: *nextNonce, last: run.first - 1})
+	} else if run.first > nextNonce {
+		ranges = append(ranges, nonceRange{account: run.account, first: nextNonce, last: run.first - 1})
 	}
 	if run.last == maxNonce {
 		ranges = append(ranges, nonceRange{account: run.account, state: NonceUsed, first: maxNonce, last: maxNonce})
 	}
-	*nextNonce = max(*nextNonce, getSuccessor(run.last))
 	return ranges
 }
 

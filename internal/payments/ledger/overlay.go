@@ -39,10 +39,9 @@ type overlayBuffers struct {
 	indexes positionTable
 	// words holds the nonces around those that this block used out of sequence, and wordPositions their positions in it.
 	words         []changedWord
-	wordPositions map[nonceWord]int32
+	wordPositions positionTable
 	// positions has those of each transfer's sender and receiver, for the last call of Prefetch.
 	positions [][2]uint32
-	runs      []nonceRange
 	effects   []byte
 }
 
@@ -53,7 +52,7 @@ type changedAccount struct {
 	// runStart is the first of the consecutive nonces below nextNonce that this block used.
 	runStart uint64
 	index    uint32
-	// gapCount is unknownGapCount until this block changes it.
+	// gapCount is unknownGapCount unless this block names a nonce out of sequence.
 	gapCount int32
 }
 
@@ -78,7 +77,7 @@ func (l *Ledger) NewOverlay(parent *Overlay, rules Rules, transferCount int) *Ov
 func (b *overlayBuffers) reset(accountCount int) {
 	b.changes, b.words = slices.Grow(b.changes[:0], accountCount), b.words[:0]
 	b.indexes.reset(accountCount)
-	clear(b.wordPositions)
+	b.wordPositions.reset(accountCount / 4)
 }
 
 // buildView returns an empty overlay that can only be read.
@@ -108,40 +107,35 @@ func (o *Overlay) writeTo(target *Ledger) {
 	target.registry.mutex.Lock()
 	defer target.registry.mutex.Unlock()
 	target.registry.saveAccounts(o.changes)
-	o.runs = o.runs[:0]
 	for i := range o.changes {
 		change := &o.changes[i]
 		stored := &target.accounts[change.index]
 		target.addToSupply(stored.balance, change.balance)
 		stored.balance, target.pageVersions[change.index/pageLength] = change.balance, target.version
-		if change.runStart == stored.nextNonce {
-			stored.nextNonce = change.nextNonce
-		} else if change.runStart < change.nextNonce {
-			o.runs = append(o.runs, nonceRange{account: change.index, first: change.runStart, last: change.nextNonce - 1})
-		}
 		if change.gapCount != unknownGapCount {
-			target.ranges.gapCounts.setCount(change.index, int(change.gapCount))
+			target.ranges.useNonces(change, stored.nextNonce)
 		}
+		stored.nextNonce = change.nextNonce
 	}
 	for i := range o.words {
-		o.runs = o.words[i].appendRuns(o.runs)
+		target.ranges.useWord(&o.words[i])
 	}
-	target.useRuns(o.runs)
+	target.ranges.evictAccounts()
 	target.ranges.totals = o.totals
 }
 
-// findChange calls visit with each layer's change of the account at index, newest first, until it
-// returns true. It returns nil in that case, and otherwise the ledger below all layers.
-func (o *Overlay) findChange(index uint32, visit func(*Overlay, *changedAccount) bool) *Ledger {
+// findChange returns the newest change of the account at index, with a gap count if needsGapCount is set.
+// If no layer has one, it returns the ledger below all layers.
+func (o *Overlay) findChange(index uint32, needsGapCount bool) (*changedAccount, *Ledger) {
 	for layer := o; layer != nil; layer = layer.parent {
-		if position, found := layer.indexes.find(index); found && visit(layer, &layer.changes[position]) {
-			return nil
+		if position, found := layer.indexes.find(index); found && (!needsGapCount || layer.changes[position].gapCount != unknownGapCount) {
+			return &layer.changes[position], nil
 		}
 		if layer.flattened != nil {
-			return layer.flattened
+			return nil, layer.flattened
 		}
 	}
-	return o.base
+	return nil, o.base
 }
 
 // getBase returns the ledger below all layers.
@@ -154,14 +148,12 @@ func (o *Overlay) getBase() *Ledger {
 	return o.base
 }
 
-func (o *Overlay) getAccount(index uint32) (value account) {
-	if base := o.findChange(index, func(_ *Overlay, change *changedAccount) bool {
-		value = change.account
-		return true
-	}); base != nil {
+func (o *Overlay) getAccount(index uint32) account {
+	change, base := o.findChange(index, false)
+	if change == nil {
 		return base.accounts[index]
 	}
-	return value
+	return change.account
 }
 
 // loadAccount returns the position of the account at index in o.changes.

@@ -31,10 +31,7 @@ func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce, unusable uint64) (
 	word, bit := locateNonce(key.Account, key.Nonce)
 	switch {
 	case unusable&bit != 0:
-		if base := o.getBase(); base.ranges.hasExpiredRanges && base.GetNonceState(key) == NonceExpired {
-			return NonceExpired, 0
-		}
-		return NonceUsed, 0
+		return o.getBase().getUnusableState(key), 0
 	case key.Nonce > nextNonce:
 		gapDelta = 1
 	case key.Nonce < nextNonce:
@@ -52,14 +49,12 @@ func (o *Overlay) inspectNonce(key chain.NonceKey, nextNonce, unusable uint64) (
 	return NonceUnused, gapDelta
 }
 
-func (o *Overlay) getGapCount(index uint32) (count int) {
-	if base := o.findChange(index, func(_ *Overlay, change *changedAccount) bool {
-		count = int(change.gapCount)
-		return count != unknownGapCount
-	}); base != nil {
+func (o *Overlay) getGapCount(index uint32) int {
+	change, base := o.findChange(index, true)
+	if change == nil {
 		return base.ranges.gapCounts.getCount(index)
 	}
-	return count
+	return int(change.gapCount)
 }
 
 func (o *Overlay) canOpenGap(index uint32, accountMargin, sharedMargin int) bool {
@@ -71,11 +66,14 @@ func (o *Overlay) canOpenGap(index uint32, accountMargin, sharedMargin int) bool
 func (o *Overlay) useScatteredNonce(sender *changedAccount, nonce uint64) NonceState {
 	key := chain.NonceKey{Account: sender.index, Nonce: nonce}
 	word, bit := locateNonce(key.Account, nonce)
+	if sender.gapCount == unknownGapCount {
+		sender.gapCount = int32(o.getGapCount(key.Account))
+	}
 	var changed *changedWord
 	var unusable uint64
 	if nonce < sender.nextNonce || nonce == maxNonce {
 		changed = o.loadWord(word)
-		unusable = changed.unusable | word.getRunBits(sender)
+		unusable = changed.unusable | word.getRunBits(sender.runStart, sender.nextNonce)
 	}
 	state, gapDelta := o.inspectNonce(key, sender.nextNonce, unusable)
 	if state != NonceUnused {
@@ -85,22 +83,14 @@ func (o *Overlay) useScatteredNonce(sender *changedAccount, nonce uint64) NonceS
 		changed.markUsed(bit)
 	}
 	if nonce > sender.nextNonce {
-		for next := sender.runStart; next < sender.nextNonce; next = getSuccessor(next | 63) {
-			runWord, _ := locateNonce(key.Account, next)
-			o.loadWord(runWord).markUsed(runWord.getRunBits(sender))
+		for runWord, usedBits := range iterateRunWords(key.Account, sender.runStart, sender.nextNonce) {
+			o.loadWord(runWord).markUsed(usedBits)
 		}
 		sender.runStart, sender.nextNonce = nonce, getSuccessor(nonce)
 	}
-	if gapDelta != 0 {
-		count := int(sender.gapCount)
-		if count == unknownGapCount {
-			count = o.getGapCount(key.Account)
-		}
-		sender.gapCount = int32(count + gapDelta)
-		o.totals.add(count, gapDelta)
-		if o.rules.expiresGaps && gapDelta > 0 {
-			o.expireExcessGap(key.Account)
-		}
+	o.totals.add(int(sender.gapCount), gapDelta)
+	if sender.gapCount += int32(gapDelta); o.rules.expiresGaps && gapDelta > 0 {
+		o.expireExcessGap(key.Account)
 	}
 	return NonceUnused
 }

@@ -32,7 +32,7 @@ var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 // appendPage appends one page of segment, which has the accounts of segmentIndex.
 func (s *Snapshot) appendPage(buffer []byte, segment []account, segmentIndex, pageIndex int) []byte {
 	start := pageIndex * pageLength
-	return appendAccounts(buffer, segment[start:min(start+pageLength, len(segment))], uint32(segmentIndex*segmentLength+start), s.ranges)
+	return appendAccounts(buffer, segment[start:min(start+pageLength, len(segment))], uint32(segmentIndex*segmentLength+start), s.getRanges())
 }
 
 // HashSegment hashes the pages of one segment that have changed since any Snapshot of the Ledger last did.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 
 	"rowena.example/snownet/internal/chain"
 )
@@ -47,7 +48,11 @@ func compareRanges(a, b nonceRange) int {
 // as NonceUnused ranges; and maxNonce as a NonceUsed range, if it is used. Every operation takes
 // logarithmic time, whichever nonces clients choose.
 type rangeTable struct {
-	ranges    rangeSet
+	// ranges lacks the nonces in recent.
+	ranges rangeSet
+	recent recentTable
+	// evicted lists the accounts that the present commit writes back.
+	evicted   []uint32
 	gapCounts gapCounts
 	totals    gapTotals
 	// hasExpiredRanges is false unless version 1 has expired a gap.
@@ -55,12 +60,13 @@ type rangeTable struct {
 }
 
 func newRangeTable() rangeTable {
-	return rangeTable{ranges: newRangeSet(), gapCounts: gapCounts{counts: map[uint32]uint32{}}}
+	return rangeTable{ranges: newRangeSet(), recent: recentTable{positions: map[uint32]int32{}}, gapCounts: gapCounts{counts: map[uint32]uint32{}}}
 }
 
 func (t *rangeTable) clone() rangeTable {
 	clone := *t
 	clone.ranges, clone.gapCounts = t.ranges.clone(), t.gapCounts.clone()
+	clone.recent.positions, clone.recent.accounts, clone.evicted = maps.Clone(t.recent.positions), t.recent.cloneAccounts(), nil
 	return clone
 }
 
@@ -74,6 +80,7 @@ func (t *rangeTable) countRange(added nonceRange) {
 
 // expireLowestGap extends the account's expired range to the end of its lowest gap.
 func (t *rangeTable) expireLowestGap(account uint32) {
+	t.writeBack(account)
 	var lowest nonceRange
 	for lowest = range t.ranges.iterateFrom(nonceRange{account: account}) {
 		if lowest.state != NonceExpired {

@@ -27,7 +27,7 @@ type Snapshot struct {
 	// liveSegmentCount is the number of segments without a copy.
 	liveSegmentCount int
 
-	ranges       rangeSet
+	getRanges    func() rangeSet
 	pageVersions []uint32
 }
 
@@ -56,14 +56,14 @@ type snapshotRegistry struct {
 
 func countPages(accountCount int) int { return (accountCount + pageLength - 1) / pageLength }
 
-// TakeSnapshot returns the current contents. It copies four bytes for each page.
+// TakeSnapshot returns the current contents. It copies four bytes for each page, and the recent nonces.
 func (l *Ledger) TakeSnapshot() *Snapshot {
 	l.registry.mutex.Lock()
 	defer l.registry.mutex.Unlock()
 	segmentCount := (len(l.accounts) + segmentLength - 1) / segmentLength
 	snapshot := &Snapshot{
 		registry: l.registry, accounts: l.accounts, segments: make([]snapshotSegment, segmentCount), liveSegmentCount: segmentCount,
-		ranges: l.ranges.ranges.clone(), pageVersions: slices.Clone(l.pageVersions),
+		getRanges: l.ranges.freezeRanges(), pageVersions: slices.Clone(l.pageVersions),
 	}
 	l.version++
 	l.registry.snapshots = append(l.registry.snapshots, weak.Make(snapshot))
@@ -146,8 +146,8 @@ func (s *Snapshot) Restore() *Ledger {
 			ledger.addToSupply(0, restored.balance)
 		}
 	}
-	ledger.ranges.ranges = s.ranges.clone()
-	for stored := range s.ranges.iterateFrom(nonceRange{}) {
+	ledger.ranges.ranges = s.getRanges().clone()
+	for stored := range s.getRanges().iterateFrom(nonceRange{}) {
 		ledger.ranges.countRange(stored)
 	}
 	return ledger
