@@ -128,9 +128,12 @@ func (f *Fetcher) CanRelay() bool { return len(f.failedStamps) < maxFailedHops }
 
 // Publish starts the relay of the node's own block.
 func (f *Fetcher) Publish(block *chain.Block) {
-	for _, p := range f.splitBlock(block) {
-		f.sendHops(p, f.peers.GetTopology().PlanProposal(f.getRoute(p)))
+	pieces, topology := f.splitBlock(block), f.peers.GetTopology()
+	for _, p := range pieces {
+		f.sendHops(p, topology.PlanProposal(f.getRoute(p)))
 	}
+	// The others on this machine come last, since they take the core as soon as they have the block.
+	f.sendHops(newWholePiece(block), topology.PlanAssignment(relay.Route{}, relay.Assignment{CoversMachine: true}))
 }
 
 func (f *Fetcher) sendHops(p piece, hops []relay.Hop) {

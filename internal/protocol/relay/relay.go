@@ -93,7 +93,7 @@ func (t *Topology) newHop(to *machine, assignment Assignment) Hop {
 	return Hop{To: t.getGateway(to), Assignment: assignment, isReversed: assignment.Root > 1}
 }
 
-// PlanProposal returns the hops with which a member of LocalSite starts a piece.
+// PlanProposal returns the hops with which a member of LocalSite starts a piece. They leave out its own machine.
 func (t *Topology) PlanProposal(route Route) (hops []Hop) {
 	local := t.getSites()[0]
 	roots := route.listRoots(local)
@@ -111,7 +111,7 @@ func (t *Topology) PlanProposal(route Route) (hops []Hop) {
 			hops = append(hops, t.newHop(root, assignment))
 		}
 	}
-	return append(hops, t.PlanAssignment(route, Assignment{CoversMachine: true})...)
+	return hops
 }
 
 // PlanAssignment returns the hops that carry out assignment, those on which the most validators depend first.
@@ -241,7 +241,7 @@ func computeStride(count int) int {
 
 // ListProposalPeers returns the members to which the node sends its own blocks.
 func (t *Topology) ListProposalPeers() (slots []roster.Slot) {
-	hops := t.PlanProposal(Route{Origin: t.Self})
+	slots, hops := t.listSiblings(), t.PlanProposal(Route{Origin: t.Self})
 	for tree := range TreeCount {
 		hops = append(hops, t.PlanProposal(Route{tree, true, t.Self})...)
 	}

@@ -61,6 +61,7 @@ func (n testNetwork) spreadPiece(route Route) traffic {
 		}
 	}
 	followHops(route.Origin, getTopology(route.Origin).PlanProposal(route))
+	followHops(route.Origin, getTopology(route.Origin).PlanAssignment(route, Assignment{CoversMachine: true}))
 	return result
 }
 
