@@ -112,6 +112,14 @@ func (c *Chain) FindNode(id chain.Hash) *Node { return c.tree.nodes[id] }
 // FindBlock returns a block that FindNode finds or that was recently decided, or nil.
 func (c *Chain) FindBlock(id chain.Hash) *chain.Block { return c.tree.findBlock(id) }
 
+// FindCompactedBlock returns the encoding of a decided block that FindBlock would have to decode again, or nil.
+func (c *Chain) FindCompactedBlock(id chain.Hash) []byte {
+	if node := c.tree.findHeld(id); node != nil {
+		return node.encoded
+	}
+	return nil
+}
+
 // GetRoster returns the roster after node, which is the root or an attached block.
 func (c *Chain) GetRoster(node *Node) *roster.Roster {
 	if node.Result == nil {

@@ -162,6 +162,7 @@ func (c *Chain) GetSyncDelay(now time.Duration) time.Duration {
 
 // commitBlocks is the only path to a client's answer. Its caller knows that durableHeight is on disk.
 func (c *Chain) commitBlocks(durableHeight uint64) {
+	c.tree.compactDecided(c.state.Height) // The other parts have seen those commits.
 	for c.state.Height < durableHeight && c.divergence == nil {
 		node := c.tree.findDecided(c.state.Height + 1)
 		if c.checkCarrier(&node.Block.Header); c.divergence != nil {

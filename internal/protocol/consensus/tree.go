@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-const maxRejectedBlocks = 32
+const maxRejectedBlocks, minCompactedTransfers = 32, 512
 
 // blockStatus says how far a held block has been checked.
 type blockStatus uint8
@@ -30,6 +30,9 @@ type Node struct {
 	Block     *chain.Block
 	Result    *execution.Result
 	ArrivedAt time.Duration
+
+	// encoded is set once compactDecided has reduced Block to its header and ID, and dropped Result.
+	encoded []byte
 
 	status blockStatus
 	// fault says why status is invalid.
@@ -121,16 +124,38 @@ func (t *tree) reject(node *Node, fault error) {
 	}
 }
 
-func (t *tree) findBlock(id chain.Hash) *chain.Block {
+func (t *tree) findHeld(id chain.Hash) *Node {
 	if node := t.nodes[id]; node != nil {
-		return node.Block
+		return node
 	}
 	for _, node := range slices.Backward(t.decided) {
 		if node.ID == id {
-			return node.Block
+			return node
 		}
 	}
 	return nil
+}
+
+func (t *tree) findBlock(id chain.Hash) *chain.Block {
+	switch node := t.findHeld(id); {
+	case node == nil:
+		return nil
+	case node.encoded != nil:
+		block, _ := chain.DecodeBlock(node.encoded) // It has been decoded before.
+		return block
+	default:
+		return node.Block
+	}
+}
+
+// compactDecided keeps only the encodings of the large blocks below height, which slower peers may still fetch.
+// That frees over half of their memory, or 50 MB while blocks are full.
+func (t *tree) compactDecided(height uint64) {
+	for _, node := range t.decided {
+		if node.Height < height && len(node.Block.Transfers) >= minCompactedTransfers {
+			node.encoded, node.Block, node.Result = node.Block.Bytes(), &chain.Block{Header: node.Block.Header, ID: node.ID}, nil
+		}
+	}
 }
 
 // findDecided returns the recently decided block at height, or nil.

@@ -112,3 +112,16 @@ func TestChunksThatFormNoBlockLeaveItMissingAndNotInvalid(t *testing.T) {
 	request, _ := r.waitForRequest(t, 10)
 	require.Equal(t, message.FetchRequest{BlockID: r.block.ID}, request)
 }
+
+func TestLargeBlockIsServedAfterItsTransfersAreFreed(t *testing.T) {
+	r := newChunkReceiver(t, 1)
+	node := r.AttachBlock(r.block)
+	for block := r.block; block.Height <= 3; block = r.BuildBlock(r.Chain.GetRoot(), chain.Header{}) {
+		require.NoError(t, r.Chain.ImportAccepted([]*chain.Block{block}))
+		r.SyncLog()
+	}
+	require.Empty(t, node.Block.Transfers)
+	require.Equal(t, r.block.Transfers, r.Chain.FindBlock(r.block.ID).Transfers)
+	r.fetcher.ServeFetch(10, message.FetchRequest{BlockID: r.block.ID, HeldChunks: 1})
+	require.Equal(t, r.block.Bytes(), r.Output.Messages[0].GetBody())
+}

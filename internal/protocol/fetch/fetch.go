@@ -238,6 +238,10 @@ func (f *Fetcher) noteFetched(source chain.ValidatorID, height uint64) {
 
 // ServeFetch sends what request lacks of a block, unless that exceeds its rate. The peer then asks another holder.
 func (f *Fetcher) ServeFetch(from chain.ValidatorID, request message.FetchRequest) {
+	if encoded := f.chain.FindCompactedBlock(request.BlockID); encoded != nil {
+		f.step.SendDelta(from, message.BlockPrefix{}, nil, encoded)
+		return
+	}
 	block := f.chain.FindBlock(request.BlockID)
 	if block == nil {
 		return

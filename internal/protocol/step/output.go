@@ -22,7 +22,8 @@ type Message struct {
 	To     chain.ValidatorID
 	Prefix []byte
 	Block  *chain.Block
-	// Delta, unless it is nil, encodes Block by reference to an earlier message of the same stream.
+	// Delta, unless it is nil, encodes Block by reference to an earlier message of the same stream. Without Block, it is
+	// a block's own encoding.
 	Delta []byte
 	// Chunk, unless it is nil, is the part of a block that Prefix describes. Block may then be nil.
 	Chunk []byte

@@ -63,11 +63,12 @@ func (v *Verifier) AnswerQuery(from chain.ValidatorID) {
 
 // ReceiveForgery checks a peer's claim, once, if the node may have left that transfer to its verdicts.
 func (v *Verifier) ReceiveForgery(claim message.Forgery) {
-	log, block := &v.forgeries, v.chain.FindBlock(claim.BlockID)
-	if v.authority == nil || log.suspect != nil || block == nil || len(block.Parts) == 0 || int(claim.Index) >= len(block.Transfers) {
+	log := &v.forgeries
+	if v.authority == nil || log.suspect != nil || log.hasBlock(claim.BlockID) || slices.Contains(log.claimed, claim) {
 		return
 	}
-	if !log.hasBlock(block.ID) && !slices.Contains(log.claimed, claim) && v.chain.GetState().CheckAccounts(block.Transfers[claim.Index:][:1]) == nil {
+	block := v.chain.FindBlock(claim.BlockID)
+	if block != nil && len(block.Parts) > 0 && int(claim.Index) < len(block.Transfers) && v.chain.GetState().CheckAccounts(block.Transfers[claim.Index:][:1]) == nil {
 		log.claimed, log.suspect, log.suspectIndex = appendBounded(log.claimed, claim), block, int(claim.Index)
 	}
 }
