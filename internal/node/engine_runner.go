@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/verdict"
@@ -177,10 +176,13 @@ func (r *engineRunner) receiveDatagrams(datagrams []p2p.Datagram) {
 	})
 }
 
-func (r *engineRunner) receiveMessage(from chain.ValidatorID, payload []byte, sentAt time.Time) {
+func (r *engineRunner) receiveMessage(received p2p.Message) {
 	r.step(func(e *engine.Engine, now time.Duration) {
-		if r.forwardedAt = sentAt; r.epochFilter.admitMessage(from, payload) {
-			e.ReceiveMessage(now, from, payload)
+		switch r.forwardedAt = received.SentAt; {
+		case received.Tail != nil:
+			e.ReceiveChunk(now, received.From, received.Payload, received.Tail)
+		case r.epochFilter.admitMessage(received.From, received.Payload):
+			e.ReceiveMessage(now, received.From, received.Payload)
 		}
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storedstate"
 )
@@ -106,9 +107,10 @@ func (n *Node) newHandlers() p2p.Handlers {
 				d.runner.step(func(*engine.Engine, time.Duration) {})
 			}
 		},
-		ReceiveMessage: func(from chain.ValidatorID, payload []byte, sentAt time.Time) {
+		ClaimTail: new(message.ChunkBuffers).ClaimBuffer, HeadSize: message.ChunkPrefixSize,
+		ReceiveMessage: func(received p2p.Message) {
 			if d := n.currentDriver.Load(); d != nil {
-				d.runner.receiveMessage(from, payload, sentAt)
+				d.runner.receiveMessage(received)
 			}
 		},
 	}

@@ -84,7 +84,7 @@ func runPacedPolls(b *testing.B, roundTrip time.Duration, burstSize int) {
 
 func BenchmarkRelayBlock(b *testing.B) {
 	sender, receiver, delivered := startNode(b, newTestConfig(1)), listenNode(b, newTestConfig(2)), make(chan struct{})
-	receiver.runWithHandlers(b, Handlers{ReceiveMessage: func(chain.ValidatorID, []byte, time.Time) { delivered <- struct{}{} }})
+	receiver.runWithHandlers(b, Handlers{ReceiveMessage: func(Message) { delivered <- struct{}{} }})
 	sender.introducePeer(receiver)
 	block := make([]byte, 400<<10)
 	b.SetBytes(int64(len(block)))

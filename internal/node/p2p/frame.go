@@ -17,8 +17,18 @@ const (
 // frame is one unit of a stream. side is the sender's partition side when it was written.
 type frame struct {
 	side uint64
-	body []byte
+	// tail, unless it is nil, continues body in the memory of a frameSplitter.
+	body, tail []byte
 }
+
+// frameSplitter may supply the memory for what follows the first headSize bytes of a large body.
+type frameSplitter struct {
+	headSize  int
+	claimTail func(head []byte, tailSize int) []byte
+}
+
+// minSplitBytes is the least tail that is worth a call of claimTail.
+const minSplitBytes = 16 << 10
 
 func sumLengths(parts [][]byte) (length int) {
 	for _, part := range parts {
@@ -40,6 +50,10 @@ func writeFrame(writer io.Writer, side uint64, parts [][]byte) error {
 
 // readFrame reads one frame, and refuses a body longer than maxLength before allocating it.
 func readFrame(reader io.Reader, maxLength int) (frame, error) {
+	return readSplitFrame(reader, maxLength, nil)
+}
+
+func readSplitFrame(reader io.Reader, maxLength int, splitter *frameSplitter) (frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return frame{}, err
@@ -48,10 +62,23 @@ func readFrame(reader io.Reader, maxLength int) (frame, error) {
 	if length > maxLength {
 		return frame{}, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxLength)
 	}
-	result := frame{side: binary.BigEndian.Uint64(header[4:]), body: make([]byte, length)}
-	_, err := io.ReadFull(reader, result.body)
-	return result, err
+	side, head := binary.BigEndian.Uint64(header[4:]), []byte(nil)
+	if splitter != nil && length >= splitter.headSize+minSplitBytes {
+		head = make([]byte, splitter.headSize)
+		if _, err := io.ReadFull(reader, head); err != nil {
+			return frame{}, err
+		}
+		if tail := splitter.claimTail(head, length-len(head)); tail != nil {
+			_, err := io.ReadFull(reader, tail)
+			return frame{side, head, tail}, err
+		}
+	}
+	body := make([]byte, length)
+	_, err := io.ReadFull(reader, body[copy(body, head):])
+	return frame{side: side, body: body}, err
 }
+
+func (f frame) getLength() int { return len(f.body) + len(f.tail) }
 
 // streamPurpose says what follows the hello. The dialer chooses it.
 type streamPurpose uint8

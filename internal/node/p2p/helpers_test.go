@@ -96,7 +96,7 @@ func (n *testNode) runRecording(t testing.TB) *testNode {
 				recordPayload(n.datagrams, datagram.Peer, datagram.Payload)
 			}
 		},
-		ReceiveMessage: func(from chain.ValidatorID, payload []byte, _ time.Time) { recordPayload(n.messages, from, payload) },
+		ReceiveMessage: func(message Message) { recordPayload(n.messages, message.From, message.Payload) },
 	})
 	return n
 }

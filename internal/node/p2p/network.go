@@ -68,9 +68,12 @@ type Handlers struct {
 	ReceiveDatagrams func([]Datagram)
 	// HandleAlarm is called from the same goroutine. See SetAlarm.
 	HandleAlarm func()
-	// ReceiveMessage is called concurrently for different streams, and owns payload. sentAt is the start of
-	// the write, on the sender's wall clock.
-	ReceiveMessage func(from chain.ValidatorID, payload []byte, sentAt time.Time)
+	// ReceiveMessage is called concurrently for different streams, and owns the message's bytes.
+	ReceiveMessage func(Message)
+	// ClaimTail may return the memory for what follows the first HeadSize bytes of a large message, or nil. It too
+	// is called concurrently. The message may still be lost.
+	ClaimTail func(head []byte, tailSize int) []byte
+	HeadSize  int
 }
 
 // Network is one node's connection to its peers.

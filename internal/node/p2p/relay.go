@@ -31,6 +31,15 @@ const (
 	redialInterval = 100 * time.Millisecond
 )
 
+// Message is a received message.
+type Message struct {
+	From chain.ValidatorID
+	// Tail, unless it is nil, is a result of Handlers.ClaimTail, and continues Payload.
+	Payload, Tail []byte
+	// SentAt is the start of the write, on the sender's wall clock.
+	SentAt time.Time
+}
+
 type queuedMessage struct {
 	parts [][]byte
 	size  int
@@ -210,14 +219,18 @@ func (n *Network) openRelayStream(peer chain.ValidatorID) {
 // receiveMessages delivers the messages of a stream until it fails.
 func (n *Network) receiveMessages(s *stream) {
 	var delayed chan delayedMessage
+	var splitter *frameSplitter
+	if handlers := &n.handlers; handlers.ClaimTail != nil {
+		splitter = &frameSplitter{messageTimeSize + handlers.HeadSize, func(head []byte, tailSize int) []byte { return handlers.ClaimTail(head[messageTimeSize:], tailSize) }}
+	}
 	for {
-		payload, err := n.receiveFrame(s, messageTimeSize+MaxMessageSize)
-		if err != nil || len(payload) < messageTimeSize {
+		received, err := n.receiveSplitFrame(s, messageTimeSize+MaxMessageSize, splitter)
+		if err != nil || len(received.body) < messageTimeSize {
 			return
 		}
 		delay := s.delay + n.inboundLink.Load().getDelay()
 		if delay == 0 {
-			n.deliverMessage(s.peer, payload)
+			n.deliverMessage(s.peer, received)
 			continue
 		}
 		if delayed == nil {
@@ -227,13 +240,13 @@ func (n *Network) receiveMessages(s *stream) {
 				return
 			}
 		}
-		delayed <- delayedMessage{payload, n.getTime() + delay}
+		delayed <- delayedMessage{received, n.getTime() + delay}
 	}
 }
 
 type delayedMessage struct {
-	payload []byte
-	dueAt   time.Duration
+	frame
+	dueAt time.Duration
 }
 
 // deliverDelayedMessages runs apart from the stream's reader, so that delays overlap. While delayed
@@ -241,14 +254,15 @@ type delayedMessage struct {
 func (n *Network) deliverDelayedMessages(from chain.ValidatorID, delayed <-chan delayedMessage) {
 	for message := range delayed {
 		if emulateDelay(n.ctx, message.dueAt-timerSlack-n.getTime()) == nil {
-			n.deliverMessage(from, message.payload)
+			n.deliverMessage(from, message.frame)
 		}
 	}
 }
 
-func (n *Network) deliverMessage(from chain.ValidatorID, payload []byte) {
+func (n *Network) deliverMessage(from chain.ValidatorID, received frame) {
 	n.counters.add(messagesReceived, 1)
 	if n.handlers.ReceiveMessage != nil {
-		n.handlers.ReceiveMessage(from, payload[messageTimeSize:], time.UnixMicro(int64(binary.BigEndian.Uint64(payload))))
+		sentAt := time.UnixMicro(int64(binary.BigEndian.Uint64(received.body)))
+		n.handlers.ReceiveMessage(Message{from, received.body[messageTimeSize:], received.tail, sentAt})
 	}
 }

@@ -168,22 +168,27 @@ func (n *Network) writeWithin(s *stream, timeout time.Duration, parts [][]byte, 
 // receiveFrame returns the body of the next frame from this node's partition side. On a dialed
 // stream it first checks the peer's hello.
 func (n *Network) receiveFrame(s *stream, maxLength int) ([]byte, error) {
+	received, err := n.receiveSplitFrame(s, maxLength, nil)
+	return received.body, err
+}
+
+func (n *Network) receiveSplitFrame(s *stream, maxLength int, splitter *frameSplitter) (frame, error) {
 	if !s.hasHello {
 		if _, err := n.receiveHello(s); err != nil {
-			return nil, err
+			return frame{}, err
 		}
 	}
 	for {
-		received, err := readFrame(s.tls, maxLength)
+		received, err := readSplitFrame(s.tls, maxLength, splitter)
 		if err != nil {
-			return nil, err
+			return frame{}, err
 		}
 		s.usedAt.Store(int64(n.getTime()))
-		n.counters.add(streamBytesReceived, frameHeaderSize+len(received.body))
+		n.counters.add(streamBytesReceived, frameHeaderSize+received.getLength())
 		if received.side != n.side.Load() {
 			n.counters.add(partitionDrops, 1)
-		} else if passes, err := n.passFrame(s.ctx, n.inboundLink.Load(), s.peer, len(received.body)); passes || err != nil {
-			return received.body, err
+		} else if passes, err := n.passFrame(s.ctx, n.inboundLink.Load(), s.peer, received.getLength()); passes || err != nil {
+			return received, err
 		}
 	}
 }

@@ -46,7 +46,8 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 	// One peer never completes the handshake, and one stops reading after it.
 	unaccepting, unreading := listenNode(t, newTestConfig(3)), listenNode(t, newTestConfig(4))
 	resume := make(chan struct{})
-	unreading.runWithHandlers(t, Handlers{ReceiveMessage: func(from chain.ValidatorID, payload []byte, _ time.Time) {
+	unreading.runWithHandlers(t, Handlers{ReceiveMessage: func(message Message) {
+		from, payload := message.From, message.Payload
 		if <-resume; len(payload) < 100 {
 			unreading.messages <- Datagram{Peer: from, Payload: payload}
 		}

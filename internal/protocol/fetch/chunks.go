@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ type partialBlock struct {
 }
 
 // isComplete reports whether the driver is decoding the block.
-func (p *partialBlock) isComplete() bool { return bits.OnesCount32(uint32(p.held)) == len(p.Parts) }
+func (p *partialBlock) isComplete() bool { return p.held.Count() == len(p.Parts) }
 
 func (f *Fetcher) findPartial(id chain.Hash) *partialBlock {
 	if index := slices.IndexFunc(f.partials, func(partial *partialBlock) bool { return partial.BlockID == id }); index >= 0 {

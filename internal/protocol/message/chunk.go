@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -32,6 +33,9 @@ type ChunkSet uint32
 
 // Contains reports whether s has the chunk at index.
 func (s ChunkSet) Contains(index int) bool { return s&(1<<index) != 0 }
+
+// Count returns the number of chunks in s.
+func (s ChunkSet) Count() int { return bits.OnesCount32(uint32(s)) }
 
 // CountChunks returns the number of chunks of a block with blockSize bytes. It is 1 for a block that travels whole.
 func CountChunks(blockSize int) int {
@@ -78,26 +82,32 @@ func SplitChunkMessage(payload []byte) (prefix, data []byte) {
 
 // DecodeChunk checks a chunk against its descriptor, and keeps both slices.
 func DecodeChunk(descriptor, data []byte) (*Chunk, error) {
-	header, id, err := chain.DecodeHeader(descriptor)
+	chunk, checksum, err := decodeDescriptor(descriptor, len(data))
 	if err != nil {
 		return nil, err
-	}
-	reader := wire.NewReader(descriptor[header.Size():])
-	chunk := &Chunk{header, id, int(reader.ReadUint32()), int(reader.ReadUint8()), descriptor, data}
-	checksum := reader.ReadUint32()
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	if count := CountChunks(chunk.BlockSize); chunk.Index >= count {
-		return nil, fmt.Errorf("chunk index %d of a block of %d bytes must be below %d", chunk.Index, chunk.BlockSize, count)
-	}
-	if start, end := getChunkBounds(chunk.BlockSize, chunk.Index); len(data) != end-start {
-		return nil, fmt.Errorf("chunk %d has %d bytes, expected %d", chunk.Index, len(data), end-start)
 	}
 	if computed := computeChecksum(descriptor[:len(descriptor)-4], data); computed != checksum {
 		return nil, fmt.Errorf("%w: its checksum is %08x, expected %08x", ErrDamagedChunk, computed, checksum)
 	}
+	chunk.Data = data
 	return chunk, nil
+}
+
+// decodeDescriptor returns a Chunk without its Data, which must have dataSize bytes.
+func decodeDescriptor(descriptor []byte, dataSize int) (chunk *Chunk, checksum uint32, err error) {
+	header, id, err := chain.DecodeHeader(descriptor)
+	if err != nil {
+		return nil, 0, err
+	}
+	reader := wire.NewReader(descriptor[header.Size():])
+	chunk = &Chunk{Header: header, BlockID: id, BlockSize: int(reader.ReadUint32()), Index: int(reader.ReadUint8()), Descriptor: descriptor}
+	checksum = reader.ReadUint32()
+	if count := CountChunks(chunk.BlockSize); chunk.Index >= count || chunk.BlockSize > MaxChunkCount*maxChunkSize {
+		reader.Fail("a block of %d bytes has no chunk at index %d", chunk.BlockSize, chunk.Index)
+	} else if start, end := getChunkBounds(chunk.BlockSize, chunk.Index); dataSize != end-start {
+		reader.Fail("chunk %d has %d bytes, expected %d", chunk.Index, dataSize, end-start)
+	}
+	return chunk, checksum, reader.Finish()
 }
 
 // Assembly is the data of all chunks of one block, in order.
@@ -108,7 +118,7 @@ type Assembly struct {
 
 // DecodeBlock joins the parts, and checks them against the block's ID.
 func (a Assembly) DecodeBlock() (*chain.Block, error) {
-	block, err := chain.DecodeBlock(bytes.Join(a.Parts, nil))
+	block, err := chain.DecodeBlock(joinParts(a.Parts))
 	if err == nil && block.ID != a.BlockID {
 		return nil, fmt.Errorf("the chunks form block %s, expected %s", block.ID, a.BlockID)
 	}
