@@ -49,9 +49,26 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 			return err
 		}
 		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.Environment.Files, n.getPath(stateLockName), func() error {
+			if latest, err := n.readState(); err == nil {
+				current.keepConcurrentChanges(existing, latest, func(entry nodeEntry) bool { return !n.Environment.HasExited(entry.Owner) })
+			}
 			return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
 		}))
 	})
+}
+
+// keepConcurrentChanges adds to s, which was collected from existing, what other commands of the directory have
+// stored in latest: the nodes that are new or that they own, their settings and their announcements.
+func (s *state) keepConcurrentChanges(existing, latest *state, isOwned func(nodeEntry) bool) {
+	s.Settings.mergeChanges(latest.Settings)
+	s.Announcements = latest.Announcements
+	for _, entry := range latest.Nodes {
+		isListed := slices.ContainsFunc(s.Hosts, func(record inventory.HostRecord) bool { return record.Address == entry.Host })
+		if isListed && (isOwned(entry) || len(existing.findEntries([]string{entry.Name})) == 0) {
+			s.Nodes = append(filterSlice(s.Nodes, func(other nodeEntry) bool { return other.Name != entry.Name }), entry)
+		}
+	}
+	sortEntries(s.Nodes)
 }
 
 // hasLostState reports whether the directory is that of a one-machine network without its state file.

@@ -97,3 +97,13 @@ func TestAttachKeepsWhatItKnowsOfANodeWhoseRecordIsUnavailable(t *testing.T) {
 	require.Equal(t, known, existing.buildAttachedEntry(record, report))
 	require.Equal(t, "west", new(state).buildAttachedEntry(record, report).Site)
 }
+
+func TestAttachKeepsTheNodesOfAConcurrentAdd(t *testing.T) {
+	newEntry := func(name string) nodeEntry { return nodeEntry{Node: Node{Name: name, Host: "a:7400"}} }
+	existing := &state{Nodes: []nodeEntry{newEntry("n0"), newEntry("n1")}}
+	latest := &state{Nodes: []nodeEntry{newEntry("n0"), newEntry("n1"), newEntry("n2")}, Settings: settings{NextNodeIndex: 3}}
+	collected := &state{Hosts: []inventory.HostRecord{{Address: "a:7400"}}}
+	collected.keepConcurrentChanges(existing, latest, func(entry nodeEntry) bool { return entry.Name == "n1" })
+	require.Equal(t, latest.Nodes[1:], collected.Nodes)
+	require.Equal(t, 3, collected.Settings.NextNodeIndex)
+}

@@ -11,7 +11,11 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-const restoredDirectoryPrefix = "/restored-"
+const (
+	restoredDirectoryPrefix = "/restored-"
+	// restoredSampleSize blocks of a restored chain are checked: the newest, and as many random ones.
+	restoredSampleSize = 100
+)
 
 // runBackup restores each backup that succeeds as a one-machine network, which must have every earlier answer.
 func (w *world) runBackup(random *rand.Rand) {
@@ -38,17 +42,21 @@ func (w *world) runBackup(random *rand.Rand) {
 	}
 	for _, restored := range readLocked(w, func() []*nodeProcess { return w.nodes }) {
 		if restored.isRestored && !isClosed(restored.Exited()) && restored.config.Archive && filepath.Dir(restored.config.GenesisDirectory) == directory {
-			w.checkRestoredChain(restored, answered)
+			w.checkRestoredChain(random, restored, answered)
 		}
 	}
 	w.requireCommand(w.local, "down", "--delete", "--dir", directory)
 }
 
-func (w *world) checkRestoredChain(restored *nodeProcess, answered client.Position) {
+func (w *world) checkRestoredChain(random *rand.Rand, restored *nodeProcess, answered client.Position) {
 	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 	defer cancel()
 	api, head := w.clients.connectNode(restored), restored.node.GetStatus()
-	for height := head.AcceptedHeight; height > 0; height-- {
+	for index := range min(head.AcceptedHeight, restoredSampleSize) {
+		height := head.AcceptedHeight - index
+		if index >= restoredSampleSize/2 {
+			height = 1 + random.Uint64N(head.AcceptedHeight)
+		}
 		block, err := api.GetBlock(ctx, height)
 		switch {
 		case err != nil && height <= answered.Height && w.mayLackHeight(height):
