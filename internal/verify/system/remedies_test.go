@@ -54,8 +54,8 @@ func (s networkStatus) listNames(isMatch func(nodeStatus) bool) (names []string)
 	return names
 }
 
-func (w *world) readStatus() (status networkStatus) {
-	if finished := w.requireCommand(w.operators[0], "status"); w.ctx.Err() == nil {
+func (w *world) readStatus(operator *computer) (status networkStatus) {
+	if finished := w.requireCommand(operator, "status"); w.ctx.Err() == nil {
 		w.requireSuccess(json.Unmarshal([]byte(finished.stdout.String()), &status))
 	}
 	return status
@@ -131,8 +131,11 @@ func (w *world) restoreHealth() {
 	}
 	if problem != nil {
 		w.fail("resume", "after %d rounds of remedies, %v", maxRemedyRounds, problem)
-	} else if w.hasOutdatedHosts(w.operators[1]) {
-		w.requireCommand(w.operators[1], w.formatAttachment(w.operators[1])...)
+	}
+	for _, operator := range w.operators {
+		if w.ctx.Err() == nil && w.hasOutdatedHosts(operator) {
+			w.requireCommand(operator, w.formatAttachment(operator)...)
+		}
 	}
 }
 
@@ -144,7 +147,7 @@ func (w *world) hasOutdatedHosts(operator *computer) bool {
 
 // applyRemedies runs the commands that the documentation names for the network's status. It reports whether nothing is left to do.
 func (w *world) applyRemedies(round int) (isComplete bool) {
-	operator := w.operators[0]
+	operator := w.operators[round%2] // Only its own directory lists a node that an operator has added but not started.
 	run := func(arguments ...string) bool {
 		if !strings.HasPrefix(arguments[len(arguments)-1], "--timeout") {
 			arguments = append(arguments, "--timeout=90s")
@@ -160,7 +163,7 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		run(w.formatAttachment(operator)...)
 	}
 	w.checkLastCopies()
-	status := w.readStatus()
+	status := w.readStatus(operator)
 	if len(status.listNames(func(listed nodeStatus) bool { return len(listed.Cuts)+len(listed.LinkFaults) > 0 })) > 0 {
 		run("fault", "heal")
 	}
@@ -172,13 +175,10 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	}
 	w.adoptUnavailableDisks(status, run)
 	isUp := run("up", "--timeout=30s")
-	if round > 0 && w.hostCount > 0 && !w.hasOutdatedHosts(w.operators[1]) { // Only its directory lists a node that it has added but not started.
-		w.startCommand(w.operators[1], "up", "--timeout=10s").wait()
-	}
-	status = w.readStatus()
+	status = w.readStatus(operator)
 	hasQuorum := len(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthServing })) > 0
 	if episode := w.getEpisode(); !hasQuorum && (episode.hasRecovery || episode.destroyedDiskCount > 0) {
-		w.recoverChain(status, round)
+		w.recoverChain(operator, status, round)
 		return false
 	}
 	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged }), "restart", "--resync", "--force")
@@ -190,7 +190,7 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		finish()
 	}
 	w.removeLostHosts(run)
-	status = w.readStatus()
+	status = w.readStatus(operator)
 	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.State == "draining" }), "drain")
 	w.checkLastCopies()
 	lost := readLocked(w, func() heights { return w.blocks.lost })
@@ -236,7 +236,7 @@ func (w *world) recordSurvivingHeight() {
 }
 
 // recoverChain declares more in each round: the lost hosts, the replaced disks, and then --force.
-func (w *world) recoverChain(status networkStatus, round int) {
+func (w *world) recoverChain(operator *computer, status networkStatus, round int) {
 	flags := w.listDestroyedFlags()
 	if round > 0 {
 		for _, name := range status.listNames(func(listed nodeStatus) bool { return len(listed.ReplacedInstances) > 0 }) {
@@ -247,7 +247,7 @@ func (w *world) recoverChain(status networkStatus, round int) {
 		flags = append(flags, "--force", "--trust-snapshot")
 	}
 	w.recordSurvivingHeight()
-	w.startCommand(w.operators[0], w.formatRecovery(append(flags, "--timeout=2m")...)...).wait()
+	w.startCommand(operator, w.formatRecovery(append(flags, "--timeout=2m")...)...).wait()
 }
 
 func (w *world) removeLostHosts(run func(...string) bool) {
