@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
@@ -23,7 +23,7 @@ accepts that loss. It changes only this directory, and nothing if the chain has 
 		Example: "  snownet acknowledge",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runOnNetwork(command, accountCommandTimeout, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnNetwork(command, accountCommandTimeout, func(ctx context.Context, network *apply.Executor) error {
 				result, err := ledgerclient.AcknowledgeCurrentChain(ctx, network)
 				if err != nil {
 					return err

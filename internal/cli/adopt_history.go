@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -29,8 +30,8 @@ It cannot be undone. Use it only if NODE's history is not from an abandoned run 
 		},
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return app.runOnNetwork(command, 10*time.Minute, func(ctx context.Context, network *cluster.Network) error {
-			if err := network.AdoptHistory(ctx, arguments[0], heights[0]); err != nil {
+		return app.runOnNetwork(command, 10*time.Minute, func(ctx context.Context, network *apply.Executor) error {
+			if err := cluster.AdoptHistory(ctx, network, arguments[0], heights[0]); err != nil {
 				return err
 			}
 			return app.printResult(map[string]any{"node": arguments[0], "adopted": heights}, fmt.Sprintf("the blocks of %s at heights %s are served\n", arguments[0], heights))

@@ -18,14 +18,16 @@ import (
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/operator/recovery"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(), backup.ListTasks(),
-	[]host.AnyTask{cluster.ReadHeadTask, cluster.ReadHeaderTask, cluster.ReadHistoryHeadTask, cluster.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask, ledgerclient.UnfinishedReplaysTask},
-	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, cluster.VerifyHistoryTask},
+	[]host.AnyTask{observe.ReadHeadTask, observe.ReadHeaderTask, observe.ReadHistoryHeadTask, observe.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask, ledgerclient.UnfinishedReplaysTask},
+	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, observe.VerifyHistoryTask},
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask},
 	[]host.AnyTask{host.MigrateTask, host.SetRetentionTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask})
 
@@ -43,7 +45,7 @@ agent runs no command or program that is sent to it.`,
 	}
 	flags := command.Flags()
 	listenAddress := flags.String("listen", "0.0.0.0:"+agent.DefaultPort, "`address` of the agent; the validators listen on the same interface")
-	flags.StringVar(&options.CredentialFile, "credential", "", "`file` from 'snownet init' (default: "+cluster.CredentialFileName+" in --dir)")
+	flags.StringVar(&options.CredentialFile, "credential", "", "`file` from 'snownet init' (default: "+spec.CredentialFileName+" in --dir)")
 	flags.StringVar(&options.Site, "site", "", "name of this host's site (default: assigned by 'snownet up')")
 	flags.StringVar(&options.AdvertiseHost, "advertise", "", "`host` name or IP address for peers and clients (default: the one in the hosts file)")
 	flags.TextVar(&options.Ports, "ports", host.DefaultAgentPorts, "`range` of the validators' ports, two for each")
@@ -55,7 +57,7 @@ agent runs no command or program that is sent to it.`,
 		}
 		options.BindHost, options.RootDirectory = cmp.Or(bindHost, "0.0.0.0"), app.directory
 		options.Environment = app.environment
-		options.CredentialFile = cmp.Or(options.CredentialFile, filepath.Join(app.directory, cluster.CredentialFileName))
+		options.CredentialFile = cmp.Or(options.CredentialFile, filepath.Join(app.directory, spec.CredentialFileName))
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}

@@ -14,8 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -85,8 +86,8 @@ func (a *application) applyTimeout(command *cobra.Command, defaultTimeout time.D
 
 // newNetwork returns a handle on --dir, which need not hold a network yet. Its progress is reported
 // on standard error.
-func (a *application) newNetwork() (*cluster.Network, error) {
-	network, err := cluster.NewInEnvironment(a.environment, a.directory)
+func (a *application) newNetwork() (*apply.Executor, error) {
+	network, err := apply.NewExecutorInEnvironment(a.environment, a.directory)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func (a *application) newNetwork() (*cluster.Network, error) {
 }
 
 // openNetwork is newNetwork for a directory that must hold a network.
-func (a *application) openNetwork() (*cluster.Network, error) {
+func (a *application) openNetwork() (*apply.Executor, error) {
 	network, err := a.newNetwork()
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func (a *application) openNetwork() (*cluster.Network, error) {
 }
 
 // networkFunc is the body of a command.
-type networkFunc func(context.Context, *cluster.Network) error
+type networkFunc func(context.Context, *apply.Executor) error
 
 // runOnDirectory calls run with the results of applyTimeout and newNetwork.
 func (a *application) runOnDirectory(command *cobra.Command, defaultTimeout time.Duration, run networkFunc) error {
@@ -122,7 +123,7 @@ func (a *application) runOnDirectory(command *cobra.Command, defaultTimeout time
 
 // runOnNetwork is runOnDirectory for a directory that must hold a network.
 func (a *application) runOnNetwork(command *cobra.Command, defaultTimeout time.Duration, run networkFunc) error {
-	return a.runOnDirectory(command, defaultTimeout, func(ctx context.Context, network *cluster.Network) error {
+	return a.runOnDirectory(command, defaultTimeout, func(ctx context.Context, network *apply.Executor) error {
 		if err := network.CheckExists(); err != nil {
 			return err
 		}
@@ -157,7 +158,7 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	status := exitFailed
 	if exit, ok := errors.AsType[exitError](err); ok {
 		status = exit.status
-	} else if _, ok := errors.AsType[cluster.OptionError](err); ok || !a.parsed {
+	} else if _, ok := errors.AsType[plan.OptionError](err); ok || !a.parsed {
 		status = exitUsage
 	}
 	document := map[string]any{"exit_status": status}
@@ -184,8 +185,8 @@ type nodesResult struct {
 
 // runOnNodes opens the network, runs operate, and prints the names that it returns. It prints them
 // after a partial failure too.
-func (a *application) runOnNodes(command *cobra.Command, defaultTimeout time.Duration, operate func(context.Context, *cluster.Network) ([]string, error)) error {
-	return a.runOnNetwork(command, defaultTimeout, func(ctx context.Context, network *cluster.Network) error {
+func (a *application) runOnNodes(command *cobra.Command, defaultTimeout time.Duration, operate func(context.Context, *apply.Executor) ([]string, error)) error {
+	return a.runOnNetwork(command, defaultTimeout, func(ctx context.Context, network *apply.Executor) error {
 		names, err := operate(ctx, network)
 		return a.printNodes(command.Name(), names, err)
 	})

@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func newAttachCommand(app *application) *cobra.Command {
@@ -26,19 +28,19 @@ func newAttachCommand(app *application) *cobra.Command {
 		}
 		var addresses []string
 		if *hostsPath != "" {
-			if addresses, err = cluster.ReadHostsFile(*hostsPath); err != nil {
+			if addresses, err = spec.ReadHostsFile(*hostsPath); err != nil {
 				return err
 			}
 		}
 		ctx, cancel := app.applyTimeout(command, 2*time.Minute)
 		defer cancel()
-		if err := network.Attach(ctx, arguments[0], addresses); err != nil {
+		if err := cluster.Attach(ctx, network, arguments[0], addresses); err != nil {
 			return err
 		}
 		if err := exchangeCustomerAccounts(ctx, network, nil); err != nil {
 			return err
 		}
-		report, err := network.GetStatus(ctx, cluster.Selector{})
+		report, err := network.GetStatus(ctx, plan.Selector{})
 		if err != nil {
 			return err
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/backup"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -35,7 +35,7 @@ whoever can read it can spend from every account. Another backup to the same URL
 		Example: "  snownet backup /srv/backups/testnet\n  snownet backup s3://backups/testnet",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 				if count, err := countUnnamedCustomers(ctx, network); err != nil {
 					return err
 				} else if count > 0 && !isForced {
@@ -53,7 +53,7 @@ whoever can read it can spend from every account. Another backup to the same URL
 }
 
 // countUnnamedCustomers updates the directory's set of the customers' accounts, and counts those that its mapping lacks.
-func countUnnamedCustomers(ctx context.Context, network *cluster.Network) (int, error) {
+func countUnnamedCustomers(ctx context.Context, network *apply.Executor) (int, error) {
 	named, namedErr := customers.ReadAccounts(network.GetDirectory())
 	ledger, err := ledgerclient.New(network)
 	if err := errors.Join(namedErr, err); err != nil {
@@ -85,7 +85,7 @@ original network gets chain_replaced. With --hosts, first run 'snownet init' as 
 		if count := options.Up.ArchiveCount; count != nil && *count == 0 {
 			return newUsageError("--archive must be at least 1, since an archive node gets the backup's blocks")
 		}
-		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) error {
 			return app.runOnBucket(ctx, arguments[0], false, "restored", func(bucket *objectstore.Bucket) (*backup.Report, error) {
 				return backup.Restore(ctx, network, bucket, options)
 			})

@@ -8,9 +8,10 @@ import (
 
 	"rowena.example/snownet/internal/load/benchmark"
 	"rowena.example/snownet/internal/load/replay"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func newBenchmarkCommand(app *application) *cobra.Command {
@@ -38,7 +39,7 @@ that does not, and confirm the result with a probe that lasts three times as lon
 		} else if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			if err := network.RecordEvent(events.Event{Action: events.Command}); err != nil {
 				return err
 			}
@@ -46,7 +47,7 @@ that does not, and confirm the result with a probe that lasts three times as lon
 				return replay.Run(ctx, network, load)
 			}
 			options.ListStatuses = func(ctx context.Context) ([]inventory.NodeStatus, error) {
-				report, err := network.GetStatus(ctx, cluster.Selector{})
+				report, err := network.GetStatus(ctx, plan.Selector{})
 				if err != nil {
 					return nil, err
 				}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -30,7 +32,7 @@ stopped serving during the checks.`,
 		Example: `  snownet check
   snownet check --release candidate --count 3`,
 	}
-	setSelectorRun(command, func(selector cluster.Selector) error {
+	setSelectorRun(command, func(selector plan.Selector) error {
 		network, err := app.openNetwork()
 		if err != nil {
 			return newUncheckedError("%w", err)
@@ -55,7 +57,7 @@ func selectCheckedNodes(nodes []inventory.NodeStatus) []inventory.NodeStatus {
 }
 
 // listUnconfirmedReleases returns the releases that no node reports, if a node on an unreachable host may run them.
-func listUnconfirmedReleases(nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary) (names []string) {
+func listUnconfirmedReleases(nodes []inventory.NodeStatus, releases []observe.ReleaseSummary) (names []string) {
 	for _, release := range releases {
 		if slices.ContainsFunc(nodes, isOnDeadHost) && !slices.ContainsFunc(nodes, func(node inventory.NodeStatus) bool { return node.Release == release.Name }) {
 			names = append(names, release.Name)
@@ -66,9 +68,9 @@ func listUnconfirmedReleases(nodes []inventory.NodeStatus, releases []cluster.Re
 
 func isOnDeadHost(node inventory.NodeStatus) bool { return node.HostUnreachable && node.Detail == nil }
 
-func runConformanceChecks(ctx context.Context, app *application, network *cluster.Network, selector cluster.Selector) error {
+func runConformanceChecks(ctx context.Context, app *application, network *apply.Executor, selector plan.Selector) error {
 	statuses, err := network.GetStatus(ctx, selector)
-	if _, isOptionError := errors.AsType[cluster.OptionError](err); isOptionError {
+	if _, isOptionError := errors.AsType[plan.OptionError](err); isOptionError {
 		return err
 	} else if err != nil {
 		return newUncheckedError("%w", err)

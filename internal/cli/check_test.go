@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 )
 
 func TestCheckSelectsAReleaseThatDoesNotAnswer(t *testing.T) {
@@ -18,7 +18,7 @@ func TestCheckSelectsAReleaseThatDoesNotAnswer(t *testing.T) {
 }
 
 func TestCheckNamesAReleaseThatADeadHostMayRun(t *testing.T) {
-	releases := []cluster.ReleaseSummary{{Release: host.Release{Name: "default"}}, {Release: host.Release{Name: "candidate"}}}
+	releases := []observe.ReleaseSummary{{Release: host.Release{Name: "default"}}, {Release: host.Release{Name: "candidate"}}}
 	nodes := []inventory.NodeStatus{{Release: "default"}, {HostUnreachable: true}}
 	require.Equal(t, []string{"candidate"}, listUnconfirmedReleases(nodes, releases))
 	require.Empty(t, listUnconfirmedReleases(nodes, releases[:1]))

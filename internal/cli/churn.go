@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 )
 
@@ -31,9 +32,9 @@ progress. The exit status is 1 if an action failed.`,
 		if err := refuseZeroFlags(command, "rate", "max-down", "duration"); err != nil {
 			return err
 		}
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			options.Seed = getSeed()
-			report, err := network.Churn(ctx, options)
+			report, err := cluster.Churn(ctx, network, options)
 			if report == nil {
 				return err
 			}

@@ -8,8 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // completionTimeout bounds the time for which a shell waits on hosts.
@@ -18,7 +19,7 @@ const completionTimeout = time.Second
 // registerCompletions makes the shell complete node, site, host and release names from the network
 // in --dir, for command and its subcommands. Without a network, they have no candidates.
 func registerCompletions(app *application, command *cobra.Command) {
-	completeReleases := app.completeFromNetwork(func(ctx context.Context, network *cluster.Network) (names []string) {
+	completeReleases := app.completeFromNetwork(func(ctx context.Context, network *apply.Executor) (names []string) {
 		releases, _ := network.ListReleases(ctx)
 		for _, release := range releases {
 			names = append(names, release.Name)
@@ -27,7 +28,7 @@ func registerCompletions(app *application, command *cobra.Command) {
 	})
 	for name, complete := range map[string]cobra.CompletionFunc{
 		"dir":        cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
-		"health":     cobra.FixedCompletions(cluster.HealthValues, cobra.ShellCompDirectiveNoFileComp),
+		"health":     cobra.FixedCompletions(plan.HealthValues, cobra.ShellCompDirectiveNoFileComp),
 		"consensus":  cobra.FixedCompletions([]string{string(chain.Locking)}, cobra.ShellCompDirectiveNoFileComp),
 		"site":       app.completeNodeField(func(node inventory.Node) string { return node.Site }),
 		"host":       app.completeNodeField(func(node inventory.Node) string { return node.Host }),
@@ -46,7 +47,7 @@ func registerCompletions(app *application, command *cobra.Command) {
 }
 
 func (a *application) completeNodeField(getField func(inventory.Node) string) cobra.CompletionFunc {
-	return a.completeFromNetwork(func(_ context.Context, network *cluster.Network) (values []string) {
+	return a.completeFromNetwork(func(_ context.Context, network *apply.Executor) (values []string) {
 		nodes, _ := network.ListNodes()
 		for _, node := range nodes {
 			values = append(values, getField(node))
@@ -55,9 +56,9 @@ func (a *application) completeNodeField(getField func(inventory.Node) string) co
 	})
 }
 
-func (a *application) completeFromNetwork(listCandidates func(context.Context, *cluster.Network) []string) cobra.CompletionFunc {
+func (a *application) completeFromNetwork(listCandidates func(context.Context, *apply.Executor) []string) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
-		network, err := cluster.New(a.directory)
+		network, err := apply.NewExecutor(a.directory)
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveError
 		}

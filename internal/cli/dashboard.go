@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/dashboard"
 )
 
@@ -38,7 +38,7 @@ nodes for Prometheus at /prometheus-targets. It has no authentication.`,
 		if host, _, err := net.SplitHostPort(*address); err != nil || host == "" {
 			return newUsageError("--listen %q must be HOST:PORT, such as 127.0.0.1:8650", *address)
 		}
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			listener, err := net.Listen("tcp", *address)
 			if err != nil {
 				return fmt.Errorf("%w; choose another address with --listen", err)

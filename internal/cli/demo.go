@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/verify/audit"
 )
 
@@ -56,7 +58,7 @@ directory, unless --keep or --dir is given.`,
 			}
 			defer func() { err = errors.Join(err, os.RemoveAll(app.directory)) }()
 		}
-		if _, err := app.openNetwork(); !errors.Is(err, cluster.ErrNoNetwork) {
+		if _, err := app.openNetwork(); !errors.Is(err, spec.ErrNoNetwork) {
 			return fmt.Errorf("%s already holds a network: pass another --dir, or run 'snownet down --delete'", app.directory)
 		}
 		network, err := app.newNetwork()
@@ -83,10 +85,10 @@ directory, unless --keep or --dir is given.`,
 	return command
 }
 
-func runDemo(ctx context.Context, network *cluster.Network, duration time.Duration, resultsPath string) (result demoResult, err error) {
+func runDemo(ctx context.Context, network *apply.Executor, duration time.Duration, resultsPath string) (result demoResult, err error) {
 	coreCount := runtime.GOMAXPROCS(0)
 	result.NodeCount = min(demoMaxNodeCount, max(demoMinNodeCount, coreCount))
-	_, err = network.Up(ctx, cluster.UpOptions{
+	_, err = cluster.Up(ctx, network, cluster.UpOptions{
 		NodeCount: result.NodeCount, AccountCount: demoAccountCount,
 		SiteRoundTrips: []time.Duration{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond},
 	})
@@ -106,9 +108,9 @@ func runDemo(ctx context.Context, network *cluster.Network, duration time.Durati
 	return result, err
 }
 
-func deleteDemo(ctx context.Context, network *cluster.Network, resultsPath string) error {
+func deleteDemo(ctx context.Context, network *apply.Executor, resultsPath string) error {
 	removeErr := os.RemoveAll(resultsPath)
-	if _, err := network.Down(ctx, cluster.DownOptions{Delete: true}); !errors.Is(err, cluster.ErrNoNetwork) {
+	if _, err := cluster.Down(ctx, network, cluster.DownOptions{Delete: true}); !errors.Is(err, spec.ErrNoNetwork) {
 		return errors.Join(removeErr, err)
 	}
 	return removeErr

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 )
 
@@ -19,8 +20,8 @@ discard the blocks beyond their retention, which cannot be undone. It is refused
 		Example: "  snownet disable-archives",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
-				if err := network.DisableArchives(ctx); err != nil {
+			return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
+				if err := cluster.DisableArchives(ctx, network); err != nil {
 					return err
 				}
 				return app.printResult(map[string]any{"disabled": true}, "the nodes now discard the blocks beyond their retention\n")

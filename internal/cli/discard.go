@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -32,8 +33,8 @@ serves one of the blocks. 'snownet status' names the heights that no node holds.
 	}
 	force := command.Flags().Bool("force", false, "discard although a node that does not answer may hold the blocks")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
-			if err := network.Discard(ctx, heights, *force); err != nil {
+		return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
+			if err := cluster.Discard(ctx, network, heights, *force); err != nil {
 				return err
 			}
 			return app.printResult(map[string]any{"discarded": heights}, fmt.Sprintf("discarded heights %s\n", heights))

@@ -8,7 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func newDownCommand(app *application) *cobra.Command {
@@ -24,11 +27,11 @@ func newDownCommand(app *application) *cobra.Command {
 			if options.Force && !options.Delete {
 				return newUsageError("--force has no effect without --delete")
 			}
-			return app.runOnDirectory(command, 2*time.Minute, func(ctx context.Context, network *cluster.Network) error {
-				stopped, err := network.Down(ctx, options)
-				text := "stopped " + cluster.FormatNodeCount(len(stopped)) + "\n"
+			return app.runOnDirectory(command, 2*time.Minute, func(ctx context.Context, network *apply.Executor) error {
+				stopped, err := cluster.Down(ctx, network, options)
+				text := "stopped " + inventory.FormatNodeCount(len(stopped)) + "\n"
 				switch {
-				case errors.Is(err, cluster.ErrNoNetwork):
+				case errors.Is(err, spec.ErrNoNetwork):
 					text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
 				case errors.Is(err, cluster.ErrUnchecked):
 					return newUncheckedError("%w", err)

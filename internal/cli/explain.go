@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/explain"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 )
 
 func newExplainCommand(app *application) *cobra.Command {
@@ -42,7 +42,7 @@ With --heights, it shows when those blocks reached each stage on the validators,
 		if *resultsPath == "" && (hasRow || len(arguments) == 0) || hasRow && len(arguments) > 0 {
 			return newUsageError("give an ID, or --results with an ID, with --row or alone")
 		}
-		return app.runOnNetwork(command, 5*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, 5*time.Minute, func(ctx context.Context, network *apply.Executor) error {
 			explainer, err := explain.New(ctx, network)
 			if err != nil {
 				return err
@@ -70,7 +70,7 @@ func explainHeights(app *application, command *cobra.Command, text string, lists
 	} else if heights[0].Last-heights[0].First >= client.MaxTracedHeights {
 		return newUsageError("--heights %s must name at most %d heights", text, client.MaxTracedHeights)
 	}
-	return app.runOnNetwork(command, 5*time.Minute, func(ctx context.Context, network *cluster.Network) error {
+	return app.runOnNetwork(command, 5*time.Minute, func(ctx context.Context, network *apply.Executor) error {
 		explainer, err := explain.New(ctx, network)
 		if err != nil {
 			return err

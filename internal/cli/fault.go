@@ -7,8 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func newFaultCommand(app *application) *cobra.Command {
@@ -88,13 +90,13 @@ func setFaultRun(app *application, command *cobra.Command, action host.Action, a
 	if cluster.CanUndoFault(action) {
 		command.Flags().DurationVar(&options.Duration, "for", 0, "wait this long, then undo the fault; an interrupt undoes it early")
 	}
-	setSelectorRun(command, func(selector cluster.Selector) error {
+	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
 		if err := applyFlags(&options); err != nil {
 			return err
 		}
-		return app.runOnNodes(command, max(0, options.Duration)+2*time.Minute, func(ctx context.Context, network *cluster.Network) ([]string, error) {
-			return network.Fault(ctx, options)
+		return app.runOnNodes(command, max(0, options.Duration)+2*time.Minute, func(ctx context.Context, network *apply.Executor) ([]string, error) {
+			return cluster.Fault(ctx, network, options)
 		})
 	})
 	return command

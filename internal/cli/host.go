@@ -9,7 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 )
 
 func newHostCommand(app *application) *cobra.Command {
@@ -30,7 +33,7 @@ func newHostListCommand(app *application) *cobra.Command {
 		Example: "  snownet host list",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
 				hosts, err := network.SummarizeHosts(ctx)
 				if err != nil {
 					return err
@@ -41,7 +44,7 @@ func newHostListCommand(app *application) *cobra.Command {
 	}
 }
 
-func formatHosts(hosts []cluster.HostSummary) string {
+func formatHosts(hosts []observe.HostSummary) string {
 	if len(hosts) == 0 {
 		return "the network runs on this machine, without agents\n"
 	}
@@ -74,13 +77,13 @@ address, with or without its port, or an ID from 'snownet host list'.`,
 	}
 	force := command.Flags().Bool("force", false, "skip the drain, even if that costs the quorum or the only copy of accepted blocks")
 	command.RunE = func(command *cobra.Command, references []string) error {
-		return app.runOnNetwork(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
-			removed, err := network.RemoveHosts(ctx, references, *force)
+		return app.runOnNetwork(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) error {
+			removed, err := cluster.RemoveHosts(ctx, network, references, *force)
 			if err != nil {
 				return err
 			}
 			removed.Nodes = append([]string{}, removed.Nodes...)
-			return app.printResult(removed, fmt.Sprintf("removed %s, with %s\n", strings.Join(removed.Hosts, " "), cluster.FormatNodeCount(len(removed.Nodes))))
+			return app.printResult(removed, fmt.Sprintf("removed %s, with %s\n", strings.Join(removed.Hosts, " "), inventory.FormatNodeCount(len(removed.Nodes))))
 		})
 	}
 	return command

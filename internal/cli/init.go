@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func newInitCommand(app *application) *cobra.Command {
@@ -25,8 +25,8 @@ takes over from another machine. Files that exist are kept. Keep both secret.`,
 			if err := network.Init(); err != nil {
 				return err
 			}
-			credentialPath := filepath.Join(network.GetDirectory(), cluster.CredentialFileName)
-			operatorPath := filepath.Join(network.GetDirectory(), cluster.OperatorFileName)
+			credentialPath := filepath.Join(network.GetDirectory(), spec.CredentialFileName)
+			operatorPath := filepath.Join(network.GetDirectory(), spec.OperatorFileName)
 			return app.printResult(map[string]string{"credential_file": credentialPath, "operator_file": operatorPath}, fmt.Sprintf(
 				"for hosts:     %s\nfor operators: %s\nOn each host run 'snownet agent --credential FILE --site SITE'. Then run 'snownet up --hosts FILE' here.\n",
 				credentialPath, operatorPath))

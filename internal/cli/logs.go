@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 type logLine struct {
@@ -17,7 +19,7 @@ type logLine struct {
 }
 
 func newLogsCommand(app *application) *cobra.Command {
-	var options cluster.LogOptions
+	var options observe.LogOptions
 	command := &cobra.Command{
 		Use:   "logs SELECTOR",
 		Short: "Print the logs of nodes",
@@ -28,12 +30,12 @@ func newLogsCommand(app *application) *cobra.Command {
 	}
 	command.Flags().IntVarP(&options.LineCount, "lines", "n", 100, "number of existing lines for each node")
 	command.Flags().BoolVarP(&options.Follow, "follow", "f", false, "print new lines until interrupted; with --json, one document a line")
-	setSelectorRun(command, func(selector cluster.Selector) error {
+	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
 		if options.LineCount < 0 {
 			return newUsageError("--lines %d must not be negative", options.LineCount)
 		}
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			collected := []logLine{}
 			err := network.ReadLogs(ctx, options, func(name, line string) (err error) {
 				switch {

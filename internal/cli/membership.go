@@ -5,7 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func newAddCommand(app *application) *cobra.Command {
@@ -23,8 +25,8 @@ interruption, the same command takes over the unfinished nodes instead of creati
 			if err := refuseZeroFlags(command, "count", "site", "release", "snapshot", "partition-of"); err != nil {
 				return err
 			}
-			return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
-				return network.Add(ctx, options)
+			return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) ([]string, error) {
+				return cluster.Add(ctx, network, options)
 			})
 		},
 	}
@@ -49,9 +51,9 @@ A drain that would cost the quorum is refused.`,
 		Example: `  snownet drain n3 n4
   snownet drain --site site2 --count 5`,
 	}
-	setSelectorRun(command, func(selector cluster.Selector) error {
-		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
-			return network.Drain(ctx, selector)
+	setSelectorRun(command, func(selector plan.Selector) error {
+		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) ([]string, error) {
+			return cluster.Drain(ctx, network, selector)
 		})
 	})
 	return command

@@ -9,13 +9,13 @@ import (
 
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/reconcile"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 // runOnLedger is runOnNetwork for a command that reads the ledger and names its customers.
 func (a *application) runOnLedger(command *cobra.Command, run func(context.Context, *ledgerclient.Client, *customers.Mapping) error) error {
-	return a.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+	return a.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 		ledger, err := a.openLedger(network)
 		if err != nil {
 			return err

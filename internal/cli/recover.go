@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/recovery"
 )
@@ -57,7 +57,7 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.Flags().StringVar(&options.Release, "release", "", "the correct `release`, which verifies the undecided blocks and runs a new epoch (default: the only one in use)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Destroyed = append(options.Destroyed, arguments...)
-		return app.runOnNetwork(command, recoverTimeout, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnNetwork(command, recoverTimeout, func(ctx context.Context, network *apply.Executor) error {
 			options.Confirm = func(ctx context.Context, report *recovery.Report) error {
 				app.reportProgress("%s", formatRecoveryPlan(report))
 				if isConfirmed {

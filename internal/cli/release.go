@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -34,9 +35,9 @@ this command on each host, with the agent's --dir.`,
   snownet release add v2 ./snownet-v2 --dir /var/lib/snownet`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
 				name, binaryPath := arguments[0], arguments[1]
-				isChanged, err := network.RegisterRelease(ctx, name, binaryPath)
+				isChanged, err := cluster.RegisterRelease(ctx, network, name, binaryPath)
 				if err != nil {
 					return err
 				}
@@ -53,7 +54,7 @@ func newReleaseListCommand(app *application) *cobra.Command {
 		Example: "  snownet release list --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
 				releases, err := network.ListReleases(ctx)
 				if err != nil {
 					return err
@@ -80,9 +81,9 @@ from that host alone.`,
   snownet release remove v2 --dir /var/lib/snownet`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnDirectory(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
 				name := arguments[0]
-				if err := network.RemoveRelease(ctx, name); err != nil {
+				if err := cluster.RemoveRelease(ctx, network, name); err != nil {
 					return err
 				}
 				return app.printResult(map[string]string{"release": name}, fmt.Sprintf("removed release %s\n", name))

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/load/replay"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 )
 
@@ -80,7 +80,7 @@ func runReplay(app *application, command *cobra.Command, options replay.Options)
 	if err := options.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
-	return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+	return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 		options.ReportProgress = app.reportProgress
 		if options.ResumePath == "" {
 			options.Seed = cmp.Or(options.Seed, replay.DrawSeed())

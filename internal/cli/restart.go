@@ -5,11 +5,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func newRestartCommand(app *application) *cobra.Command {
-	var options cluster.RestartOptions
+	var options plan.RestartOptions
 	command := &cobra.Command{
 		Use:   "restart SELECTOR",
 		Short: "Restart, upgrade or roll back nodes, one batch at a time",
@@ -28,7 +30,7 @@ nodes that join meanwhile get the release too.`,
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
-	setSelectorRun(command, func(selector cluster.Selector) error {
+	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
 		if err := refuseZeroFlags(command, "to-release", "batch", "retention"); err != nil {
 			return err
@@ -37,8 +39,8 @@ nodes that join meanwhile get the release too.`,
 		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
 			return err
 		}
-		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) ([]string, error) {
-			return network.Restart(ctx, options)
+		return app.runOnNodes(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) ([]string, error) {
+			return cluster.Restart(ctx, network, options)
 		})
 	})
 	return command

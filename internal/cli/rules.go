@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -19,8 +20,8 @@ import (
 const rulesTimeout = time.Minute
 
 func newRulesCommand(app *application) *cobra.Command {
-	printRules := func(ctx context.Context, network *cluster.Network) error {
-		report, err := network.GetRules(ctx)
+	printRules := func(ctx context.Context, network *apply.Executor) error {
+		report, err := cluster.GetRules(ctx, network)
 		if err != nil {
 			return err
 		}
@@ -48,8 +49,8 @@ Requesting the version in force withdraws a request that is still waiting.`,
 			if err != nil || version == 0 {
 				return newUsageError("rule version %q must be a number from 1 to 255", arguments[0])
 			}
-			return app.runOnNetwork(command, rulesTimeout, func(ctx context.Context, network *cluster.Network) error {
-				if err := network.ActivateRules(ctx, chain.RuleVersion(version)); err != nil {
+			return app.runOnNetwork(command, rulesTimeout, func(ctx context.Context, network *apply.Executor) error {
+				if err := cluster.ActivateRules(ctx, network, chain.RuleVersion(version)); err != nil {
 					return err
 				}
 				return printRules(ctx, network)

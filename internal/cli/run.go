@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 	"rowena.example/snownet/internal/verify/scenario"
@@ -59,7 +59,7 @@ mistake in the file, and 3 if something could not be checked.`,
 			if len(*releases) > 0 {
 				return newUsageError("--release does not apply with --hosts: run 'snownet release add' on each host")
 			}
-			if overrides.HostAddresses, err = cluster.ReadHostsFile(*hostsPath); err != nil {
+			if overrides.HostAddresses, err = spec.ReadHostsFile(*hostsPath); err != nil {
 				return err
 			}
 		}

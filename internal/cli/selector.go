@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 const selectorHelp = `
@@ -14,13 +14,13 @@ intersect. --fraction or --count then draws among the nodes that the action appl
 
 // setSelectorRun gives command the selector flags, and makes it call run with the selector that
 // they and the node names describe.
-func setSelectorRun(command *cobra.Command, run func(cluster.Selector) error) {
-	var selector cluster.Selector
+func setSelectorRun(command *cobra.Command, run func(plan.Selector) error) {
+	var selector plan.Selector
 	flags := command.Flags()
 	flags.BoolVar(&selector.All, "all", false, "select all nodes")
 	flags.StringVar(&selector.Site, "site", "", "select the nodes of this site")
 	flags.StringVar(&selector.Host, "host", "", "select the nodes of this host, or of a comma-separated list of hosts")
-	flags.StringVar(&selector.Health, "health", "", "select the nodes with this health: "+strings.Join(cluster.HealthValues, ", "))
+	flags.StringVar(&selector.Health, "health", "", "select the nodes with this health: "+strings.Join(plan.HealthValues, ", "))
 	flags.StringVar(&selector.Release, "release", "", "select the nodes that run this release")
 	flags.Float64Var(&selector.Fraction, "fraction", 0, "draw this share of the selected nodes, rounded down")
 	flags.IntVar(&selector.Count, "count", 0, "draw this many of the selected nodes")

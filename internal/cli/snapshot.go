@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 )
 
 const snapshotSaveTimeout = 2 * time.Minute
@@ -20,7 +20,7 @@ func newSnapshotCommand(app *application) *cobra.Command {
 		Example: "  snownet snapshot save state.snapshot",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runOnNetwork(command, snapshotSaveTimeout, func(ctx context.Context, network *cluster.Network) error {
+			return app.runOnNetwork(command, snapshotSaveTimeout, func(ctx context.Context, network *apply.Executor) error {
 				saved, err := network.SaveSnapshot(ctx, arguments[0])
 				if err != nil {
 					return err

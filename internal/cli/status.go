@@ -13,8 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 const watchInterval = time.Second
@@ -33,8 +35,8 @@ func newStatusCommand(app *application) *cobra.Command {
 	watch := command.Flags().Bool("watch", false, "print a report every second until interrupted; with --json, one document a line")
 	printTargets := command.Flags().Bool("prometheus-targets", false, "print the nodes as a Prometheus file_sd or http_sd document")
 	command.MarkFlagsMutuallyExclusive("watch", "prometheus-targets")
-	setSelectorRun(command, func(selector cluster.Selector) error {
-		return app.runOnNetwork(command, 0, func(ctx context.Context, network *cluster.Network) error {
+	setSelectorRun(command, func(selector plan.Selector) error {
+		return app.runOnNetwork(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			if *watch {
 				return watchStatus(ctx, app, network, selector)
 			}
@@ -52,7 +54,7 @@ func newStatusCommand(app *application) *cobra.Command {
 	return command
 }
 
-func watchStatus(ctx context.Context, app *application, network *cluster.Network, selector cluster.Selector) error {
+func watchStatus(ctx context.Context, app *application, network *apply.Executor, selector plan.Selector) error {
 	ticker := time.NewTicker(watchInterval)
 	defer ticker.Stop()
 	for {
@@ -78,15 +80,15 @@ func watchStatus(ctx context.Context, app *application, network *cluster.Network
 }
 
 // formatReport returns the summary and the outliers, and a table of the nodes if listNodes is set.
-func formatReport(report *cluster.Report, listNodes bool) string {
+func formatReport(report *observe.Report, listNodes bool) string {
 	var text strings.Builder
 	var healthCounts []string
-	for _, health := range cluster.HealthValues {
+	for _, health := range plan.HealthValues {
 		if count := report.HealthCounts[health]; count > 0 {
 			healthCounts = append(healthCounts, fmt.Sprintf("%d %s", count, health))
 		}
 	}
-	fmt.Fprintf(&text, "%s: %s", cluster.FormatNodeCount(len(report.Nodes)), strings.Join(healthCounts, ", "))
+	fmt.Fprintf(&text, "%s: %s", inventory.FormatNodeCount(len(report.Nodes)), strings.Join(healthCounts, ", "))
 	if report.RosterSize > 0 {
 		fmt.Fprintf(&text, "; accepted height %d; roster %d", report.AcceptedHeight, report.RosterSize)
 	}

@@ -16,8 +16,10 @@ import (
 
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
@@ -91,7 +93,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 			return newUsageError("%w", err)
 		}
 		options.ReportProgress = app.reportProgress
-		return app.runOnDirectory(command, 0, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnDirectory(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			return customers.Update(ctx, network.GetDirectory(), func(mapping *customers.Mapping) error {
 				if err := limitNewCustomers(network, mapping); err != nil {
 					return err
@@ -112,8 +114,8 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 
 // limitNewCustomers tells mapping which accounts the network has, if it exists. A network with
 // individual opening balances and no names has customers whose accounts an import cannot know.
-func limitNewCustomers(network *cluster.Network, mapping *customers.Mapping) (err error) {
-	if mapping.ClientAccounts, err = network.GetClientAccounts(); errors.Is(err, cluster.ErrNoNetwork) {
+func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err error) {
+	if mapping.ClientAccounts, err = network.GetClientAccounts(); errors.Is(err, spec.ErrNoNetwork) {
 		return nil
 	} else if err != nil {
 		return err
@@ -140,7 +142,7 @@ func limitNewCustomers(network *cluster.Network, mapping *customers.Mapping) (er
 }
 
 // exchangeCustomerAccounts keeps the generated load of every operator off named, and this directory's off theirs.
-func exchangeCustomerAccounts(ctx context.Context, network *cluster.Network, named accountset.Set) error {
+func exchangeCustomerAccounts(ctx context.Context, network *apply.Executor, named accountset.Set) error {
 	ledger, err := ledgerclient.New(network)
 	if err == nil {
 		_, err = ledger.ExchangeCustomerAccounts(ctx, named)
@@ -169,7 +171,7 @@ func formatImportSummary(summary trace.ImportSummary, hasNetwork bool) string {
 
 // createWithBalances creates the network, or checks the existing one, with the opening balances in
 // the file of --balances, if that is given. It adds the file's customers to the directory's mapping, and leaves accounts for later ones.
-func createWithBalances(ctx context.Context, command *cobra.Command, network *cluster.Network, options cluster.UpOptions) error {
+func createWithBalances(ctx context.Context, command *cobra.Command, network *apply.Executor, options cluster.UpOptions) error {
 	path := command.Flags().Lookup("balances").Value.String()
 	if path == "" {
 		return nil
@@ -182,7 +184,7 @@ func createWithBalances(ctx context.Context, command *cobra.Command, network *cl
 		if count := len(mapping.Names); count > 0 && options.AccountCount == 0 && network.CheckExists() != nil {
 			options.AccountCount = max(len(options.Balances), customers.AddSpareAccounts(count, cluster.DefaultAccountCount))
 		}
-		if err := network.Create(ctx, options); err != nil || len(mapping.Names) == 0 {
+		if err := cluster.Create(ctx, network, options); err != nil || len(mapping.Names) == 0 {
 			return err
 		}
 		if err := mapping.Save(); err != nil {

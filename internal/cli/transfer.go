@@ -13,7 +13,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/customers"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
@@ -159,7 +159,7 @@ func (r balanceResult) format() string {
 }
 
 // openLedger returns a client of network whose progress is reported on standard error.
-func (a *application) openLedger(network *cluster.Network) (*ledgerclient.Client, error) {
+func (a *application) openLedger(network *apply.Executor) (*ledgerclient.Client, error) {
 	ledger, err := ledgerclient.New(network)
 	if err == nil {
 		ledger.ReportProgress = a.reportProgress
@@ -168,7 +168,7 @@ func (a *application) openLedger(network *cluster.Network) (*ledgerclient.Client
 }
 
 // openAccounts opens the network and finds its accounts by index or name. No arguments select all accounts.
-func openAccounts(app *application, arguments []string) (*cluster.Network, []uint32, error) {
+func openAccounts(app *application, arguments []string) (*apply.Executor, []uint32, error) {
 	network, err := app.openNetwork()
 	if err != nil {
 		return nil, nil, err

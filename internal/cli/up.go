@@ -11,7 +11,9 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -35,11 +37,11 @@ contradict an existing network are an error. The nodes keep running after the co
 			return err
 		}
 		options.ToRelease, options.AdoptedNames = *toRelease, *adoptedNames
-		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *cluster.Network) error {
+		return app.runOnDirectory(command, untilNoProgress, func(ctx context.Context, network *apply.Executor) error {
 			if err := createWithBalances(ctx, command, network, options); err != nil {
 				return err
 			}
-			report, err := network.Up(ctx, options)
+			report, err := cluster.Up(ctx, network, options)
 			if err != nil {
 				return err
 			}
@@ -116,7 +118,7 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 			return newUsageError("--history-store: %w", err)
 		}
 		if options.RetentionBytes, err = parseRetention(*retention); err == nil && *hostsPath != "" {
-			options.HostAddresses, err = cluster.ReadHostsFile(*hostsPath)
+			options.HostAddresses, err = spec.ReadHostsFile(*hostsPath)
 		}
 		return err
 	}

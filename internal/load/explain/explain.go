@@ -16,10 +16,10 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/httpclient"
 )
 
@@ -30,7 +30,7 @@ const (
 	maxBlockWindow = 2048
 )
 
-// Network is the part of a *cluster.Network that this package uses.
+// Network is the part of a *apply.Executor that this package uses.
 type Network interface {
 	ledgerclient.Network
 	ReadEvents() ([]events.Event, error)
@@ -58,7 +58,7 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := network.GetStatus(ctx, cluster.Selector{})
+	report, err := network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return nil, err
 	}

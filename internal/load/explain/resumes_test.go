@@ -9,9 +9,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -33,8 +34,8 @@ func (recordedNetwork) GetAnnouncedEpoch() (uint32, error) { return 0, nil }
 
 func (n recordedNetwork) ReadEvents() ([]events.Event, error) { return n.timeline, nil }
 
-func (n recordedNetwork) GetStatus(context.Context, cluster.Selector) (*cluster.Report, error) {
-	return &cluster.Report{Nodes: n.nodes}, nil
+func (n recordedNetwork) GetStatus(context.Context, plan.Selector) (*observe.Report, error) {
+	return &observe.Report{Nodes: n.nodes}, nil
 }
 
 func TestPauseWithoutALoggedEndLastsUntilTheNodeRanAgain(t *testing.T) {

@@ -23,10 +23,11 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/load/results"
 	"rowena.example/snownet/internal/node/api"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/payments/ledger"
@@ -203,9 +204,9 @@ func openLedger(tb testing.TB, network ledgerclient.Network) *ledgerclient.Clien
 func (n *fakeNetwork) ConnectHost(address string) (host.Host, error) { return n.agents[address], nil }
 
 // GetStatus reports a node as stopped if its API does not answer.
-func (n *fakeNetwork) GetStatus(ctx context.Context, _ cluster.Selector) (*cluster.Report, error) {
+func (n *fakeNetwork) GetStatus(ctx context.Context, _ plan.Selector) (*observe.Report, error) {
 	records, err := n.ListNodes()
-	report := &cluster.Report{HealthCounts: map[string]int{}}
+	report := &observe.Report{HealthCounts: map[string]int{}}
 	n.mutex.Lock()
 	nodes := n.nodes
 	n.mutex.Unlock()

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
@@ -99,7 +99,7 @@ func TestLoadWaitsForATransferWithItsOwnNonce(t *testing.T) {
 	for range cap(sent) {
 		require.NoError(t, <-sent)
 	}
-	pending, err := filepath.Glob(filepath.Join(network.directory, cluster.LeaseDirectoryName, "*.pending"))
+	pending, err := filepath.Glob(filepath.Join(network.directory, spec.LeaseDirectoryName, "*.pending"))
 	require.NoError(t, err)
 	require.Len(t, pending, cap(sent))
 }

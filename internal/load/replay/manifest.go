@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -85,7 +85,7 @@ func readManifest(path string) (*manifest, error) {
 
 // getDefaultPath returns a path that sorts after those of earlier replays in the network's directory.
 func (m *manifest) getDefaultPath(directory string) string {
-	return filepath.Join(directory, cluster.ManifestDirectoryName, fmt.Sprintf("%s-%d.json", time.Now().UTC().Format("20060102T150405.000Z"), m.Reference))
+	return filepath.Join(directory, spec.ManifestDirectoryName, fmt.Sprintf("%s-%d.json", time.Now().UTC().Format("20060102T150405.000Z"), m.Reference))
 }
 
 func checkManifestIsNew(path string) error {

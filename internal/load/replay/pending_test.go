@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -33,7 +33,7 @@ func readPendingFile(directory string) (nonces []chain.NonceKey) {
 func TestRowsAreSentAndStayListedWhileTheLeaseIsRewritten(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, 1, 1000, 1e6)
-	directory, stop := filepath.Join(network.directory, cluster.LeaseDirectoryName), make(chan struct{})
+	directory, stop := filepath.Join(network.directory, spec.LeaseDirectoryName), make(chan struct{})
 	network.runUntilCleanup(func(ctx context.Context) {
 		defer close(stop)
 		network.waitUntilUsed(1)

@@ -10,7 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 )
@@ -42,7 +42,7 @@ func findMinHeadHeight(current inventory.Inventory) (height uint64) {
 }
 
 // waitForHead returns a block on a readable disk whose chain has every answer given before the call.
-func waitForHead(ctx context.Context, network *cluster.Network, genesisHash chain.Hash) (current inventory.Inventory, head ancestry.Head, err error) {
+func waitForHead(ctx context.Context, network *apply.Executor, genesisHash chain.Hash) (current inventory.Inventory, head ancestry.Head, err error) {
 	for minHeight, deadline := uint64(0), time.Now().Add(headTimeout); ; clock.Sleep(ctx, headPollInterval) {
 		current, err = network.GetInventory(ctx)
 		inventory.ProbeNodes(ctx, network.Environment.Transport, current.Nodes, genesisHash, func(status inventory.NodeStatus) bool { return status.HostUnreachable })

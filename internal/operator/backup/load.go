@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
@@ -20,7 +20,7 @@ import (
 const maxParallelReads = 8
 
 // loadContents reads the backup whose manifest has key, and checks every object but its Files.
-func loadContents(ctx context.Context, bucket *objectstore.Bucket, key string) (*contents, *cluster.Origin, error) {
+func loadContents(ctx context.Context, bucket *objectstore.Bucket, key string) (*contents, *spec.Origin, error) {
 	decoded, err := readManifest(ctx, bucket, key)
 	readObject := func(key string) (data []byte) {
 		if err == nil {
@@ -36,7 +36,7 @@ func loadContents(ctx context.Context, bucket *objectstore.Bucket, key string) (
 	if c.genesis, err = chain.DecodeGenesis(encodedGenesis); err != nil {
 		return nil, nil, err
 	}
-	origin := &cluster.Origin{Backup: key, Genesis: c.genesis, Accounts: accounts, ClientAccounts: c.ClientAccounts}
+	origin := &spec.Origin{Backup: key, Genesis: c.genesis, Accounts: accounts, ClientAccounts: c.ClientAccounts}
 	copy(origin.AccountSeed[:], seed)
 	if err := origin.Validate(); err != nil {
 		return nil, nil, err

@@ -15,11 +15,13 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/operator/recovery"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/objectstore"
@@ -35,7 +37,7 @@ type RestoreOptions struct {
 
 // Restore creates and starts a network that continues the chain of a backup, in a directory without a network.
 // It first reads the whole backup, and creates nothing if any of it is damaged. It finishes an interrupted call.
-func Restore(ctx context.Context, network *cluster.Network, bucket *objectstore.Bucket, options RestoreOptions) (*Report, error) {
+func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.Bucket, options RestoreOptions) (*Report, error) {
 	interrupted, err := network.FindRestoration()
 	if err != nil {
 		return nil, err
@@ -57,7 +59,7 @@ func Restore(ctx context.Context, network *cluster.Network, bucket *objectstore.
 		return nil, err
 	}
 	options.Up.Origin = origin
-	if err := network.Create(ctx, options.Up); err != nil {
+	if err := cluster.Create(ctx, network, options.Up); err != nil {
 		return nil, err
 	}
 	for path, data := range files {
@@ -68,14 +70,14 @@ func Restore(ctx context.Context, network *cluster.Network, bucket *objectstore.
 	if err := c.installChain(ctx, network, builder); err != nil {
 		return nil, err
 	}
-	if _, err := network.Up(ctx, options.Up); err != nil {
+	if _, err := cluster.Up(ctx, network, options.Up); err != nil {
 		return nil, err
 	}
 	return c.buildReport(), network.EndRestoration()
 }
 
 // loadChosenBackup loads the backup at height. For height 0 that is the one of an interrupted restore, or else the highest.
-func loadChosenBackup(ctx context.Context, network *cluster.Network, bucket *objectstore.Bucket, height uint64, interrupted *cluster.Restoration) (*contents, *cluster.Origin, error) {
+func loadChosenBackup(ctx context.Context, network *apply.Executor, bucket *objectstore.Bucket, height uint64, interrupted *spec.Restoration) (*contents, *spec.Origin, error) {
 	backups, err := listBackups(ctx, bucket)
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +137,7 @@ func (c *contents) readMissingFiles(ctx context.Context, directory string) (map[
 }
 
 // installChain appends the new epoch to the chain, and gives it to the nodes. Each call builds the same blocks.
-func (c *contents) installChain(ctx context.Context, network *cluster.Network, builder *preload.Builder) error {
+func (c *contents) installChain(ctx context.Context, network *apply.Executor, builder *preload.Builder) error {
 	restoration, err := network.FindRestoration()
 	if err != nil || restoration.IsInstalled {
 		return err

@@ -16,8 +16,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/objectstore"
@@ -31,7 +32,7 @@ const progressInterval = 2 * time.Second
 // saver copies a network to a bucket.
 type saver struct {
 	contents
-	network *cluster.Network
+	network *apply.Executor
 	sources *sources
 	// reusable holds the segments of the last backup and of earlier attempts.
 	reusable []segment
@@ -43,7 +44,7 @@ type saver struct {
 // Save writes a backup of a running network to bucket, at a height that covers every answer given before the call.
 // It includes those of fileNames that exist in the network's directory. It fails if a block is on no
 // reachable disk, unless the chain has discarded it. Objects of earlier backups are used again, or repaired.
-func Save(ctx context.Context, network *cluster.Network, bucket *objectstore.Bucket, fileNames []string) (*Report, error) {
+func Save(ctx context.Context, network *apply.Executor, bucket *objectstore.Bucket, fileNames []string) (*Report, error) {
 	genesis, genesisErr := network.GetGenesis()
 	earlier, err := listBackups(ctx, bucket)
 	if err := errors.Join(genesisErr, err); err != nil {
@@ -263,7 +264,7 @@ func (s *saver) saveNetworkFiles(ctx context.Context, fileNames []string) error 
 	if err := errors.Join(accountsErr, seedErr, err); err != nil {
 		return err
 	}
-	if err := (&cluster.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err != nil {
+	if err := (&spec.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err != nil {
 		return err
 	}
 	writeFile := func(name string, data []byte) (key string) {

@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
@@ -59,7 +59,7 @@ func ListTasks() []host.AnyTask { return []host.AnyTask{readBlocksTask, readIDLi
 
 // sources reads the disks of the nodes that serve. Nothing that it returns is trusted.
 type sources struct {
-	network *cluster.Network
+	network *apply.Executor
 	// nodes has the archive nodes first.
 	nodes []inventory.NodeStatus
 	// failures holds the first error of each node, which is then not asked again.
@@ -72,7 +72,7 @@ func isReadable(status inventory.NodeStatus) bool {
 }
 
 // findSources also returns the result of waitForHead.
-func findSources(ctx context.Context, network *cluster.Network, genesisHash chain.Hash) (*sources, ancestry.Head, error) {
+func findSources(ctx context.Context, network *apply.Executor, genesisHash chain.Hash) (*sources, ancestry.Head, error) {
 	current, head, err := waitForHead(ctx, network, genesisHash)
 	if err != nil {
 		return nil, head, err

@@ -10,7 +10,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -21,7 +23,7 @@ import (
 )
 
 // storeExecutedChain stores heights, and a snapshot at the last one. The chain's block at fork.Height has the time and the epoch of fork.
-func storeExecutedChain(t *testing.T, network *Network, dataDirectory string, heights interval.Range, fork chain.Header) {
+func storeExecutedChain(t *testing.T, network *apply.Executor, dataDirectory string, heights interval.Range, fork chain.Header) {
 	genesis, genesisErr := network.GetGenesis()
 	accounts, err := network.GetAccounts()
 	require.NoError(t, errors.Join(genesisErr, err))
@@ -63,7 +65,7 @@ func TestUpArchivesOnlyProvenBlocksOfADrainedNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startNetwork(t, UpOptions{NodeCount: 2})
-			_, err := network.Drain(t.Context(), selectNames("n1"))
+			_, err := Drain(t.Context(), network, selectNames("n1"))
 			require.NoError(t, err)
 			statuses := getStatuses(t, network)
 			storeExecutedChain(t, network, statuses[1].DataDirectory, interval.Range{First: 1, Last: test.lastHeight}, chain.Header{})
@@ -79,10 +81,10 @@ func TestUpArchivesOnlyProvenBlocksOfADrainedNode(t *testing.T) {
 	}
 }
 
-func readRecordedEpoch(t *testing.T, network *Network, name string) uint32 {
+func readRecordedEpoch(t *testing.T, network *apply.Executor, name string) uint32 {
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
-	epochs, err := lineage.Open(vfs.OS{}, nodeconfig.FormatMarkDirectory(network.local.GetGenesisDirectory(), name), name, genesis.Hash)
+	epochs, err := lineage.Open(vfs.OS{}, nodeconfig.FormatMarkDirectory(network.Local.GetGenesisDirectory(), name), name, genesis.Hash)
 	require.NoError(t, err)
 	return epochs.GetRecord().Epoch
 }
@@ -91,8 +93,8 @@ func readRecordedEpoch(t *testing.T, network *Network, name string) uint32 {
 func TestAddedNodeDoesNotWaitForAnAbandonedEpoch(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
-	require.NoError(t, network.RecordRecovery(t.Context(), RecoveryRecord{Epoch: 1}))
-	_, err := network.Add(t.Context(), AddOptions{Count: 1})
+	require.NoError(t, network.RecordRecovery(t.Context(), spec.RecoveryRecord{Epoch: 1}))
+	_, err := Add(t.Context(), network, AddOptions{Count: 1})
 	require.NoError(t, err)
 	require.Zero(t, readRecordedEpoch(t, network, "n2"))
 }

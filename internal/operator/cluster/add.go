@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -35,24 +39,24 @@ type AddOptions struct {
 
 // Add creates and starts fresh nodes, and returns their names when they vote and serve. Matching
 // nodes that an interrupted process was adding count towards options.Count.
-func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error) {
+func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]string, error) {
 	options.Count = cmp.Or(options.Count, 1)
 	if options.Count < 0 || options.Count > chain.MaxRosterSize {
-		return nil, newOptionError("count %d must be 1 to %d", options.Count, chain.MaxRosterSize)
+		return nil, plan.NewOptionError("count %d must be 1 to %d", options.Count, chain.MaxRosterSize)
 	}
-	ctx, endCommand, err := n.beginCommand(ctx)
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer endCommand()
-	current, err := n.readState()
+	current, err := network.ReadState()
 	if err != nil {
 		return nil, err
 	}
-	if options.Site != "" && !slices.Contains(current.listSites(), options.Site) {
-		return nil, newOptionError("there is no site %q: the network has %s", options.Site, inventory.FormatNames(current.listSites()))
+	if options.Site != "" && !slices.Contains(current.ListSites(), options.Site) {
+		return nil, plan.NewOptionError("there is no site %q: the network has %s", options.Site, inventory.FormatNames(current.ListSites()))
 	}
-	statuses, err := n.collectStatuses(ctx, nil, processLimits)
+	statuses, err := network.CollectStatuses(ctx, nil, observe.ProcessLimits)
 	if err != nil {
 		return nil, err
 	}
@@ -60,54 +64,54 @@ func (n *Network) Add(ctx context.Context, options AddOptions) ([]string, error)
 	if err != nil {
 		return nil, err
 	}
-	contacts := filterSlice(statuses, func(status NodeStatus) bool {
+	contacts := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
 		return status.State == inventory.Active && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
 	})
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}
-	mostCommonRelease, err := n.chooseDefaultRelease(ctx, statuses, options.Release, current.Settings.FirstRelease)
+	mostCommonRelease, err := chooseDefaultRelease(ctx, network, statuses, options.Release, current.Settings.FirstRelease)
 	if err != nil {
 		return nil, err
 	}
-	if options.Release, err = n.chooseJoinRelease(ctx, options.Release, mostCommonRelease); err != nil {
+	if options.Release, err = chooseJoinRelease(ctx, network, options.Release, mostCommonRelease); err != nil {
 		return nil, err
 	}
-	if err := n.checkRunsBeside(ctx, options.Release); err != nil {
+	if err := checkRunsBeside(ctx, network, options.Release); err != nil {
 		return nil, err
 	}
 	if options.Release != mostCommonRelease {
 		// This records the present release, to which the new nodes can then be rolled back.
-		if _, err := n.classifyReleaseChange(ctx, nil, options.Release); err != nil {
+		if _, err := classifyReleaseChange(ctx, network, nil, options.Release); err != nil {
 			return nil, err
 		}
 	}
-	locations, failures := n.surveyHosts(ctx, current, options.Release)
-	names, err := n.allocateNodes(ctx, options, current.Settings, statuses, locations, failures)
+	locations, failures := surveyHosts(ctx, network, current, options.Release)
+	names, err := allocateNodes(ctx, network, options, current.Settings, statuses, locations, failures)
 	if err != nil {
 		return nil, err
 	}
-	n.reportHostFailures(failures)
-	n.ReportProgress("adding %s", inventory.FormatNames(names))
-	if err := n.createReservedNodes(ctx, names, locations, inputs, contacts); err != nil {
+	network.ReportHostFailures(failures)
+	network.ReportProgress("adding %s", inventory.FormatNames(names))
+	if err := createReservedNodes(ctx, network, names, locations, inputs, contacts); err != nil {
 		return names, err
 	}
-	addresses := mapSlice(contacts, func(status NodeStatus) string { return status.PeerAddress })
-	_, err = n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, BootstrapAddresses: addresses})
+	addresses := collections.Map(contacts, func(status inventory.NodeStatus) string { return status.PeerAddress })
+	_, err = network.ApplyAction(ctx, host.ActionRequest{Action: host.Start, Names: names, BootstrapAddresses: addresses})
 	if err == nil && !options.NoWait {
-		err = n.waitUntilVoting(ctx, names)
+		err = network.WaitUntilVoting(ctx, names)
 	}
-	if ctx.Err() != nil || errors.Is(err, ErrNetworkStopped) {
+	if ctx.Err() != nil || errors.Is(err, spec.ErrNetworkStopped) {
 		return names, err
 	}
 	// A node that has failed is not taken over by the next Add, which would fail in the same way.
-	return names, errors.Join(err, n.updateNodes(ctx, names, func(entry *nodeEntry) { entry.Owner = process.Identity{} }))
+	return names, errors.Join(err, network.UpdateNodes(ctx, names, func(entry *spec.NodeEntry) { entry.Owner = process.Identity{} }))
 }
 
 // chooseJoinRelease returns requested if it is set, or else the release of a rollout in progress, or
 // else mostCommon. A rollout to another release waits until createReservedNodes has returned.
-func (n *Network) chooseJoinRelease(ctx context.Context, requested, mostCommon string) (release string, err error) {
-	err = n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+func chooseJoinRelease(ctx context.Context, network *apply.Executor, requested, mostCommon string) (release string, err error) {
+	err = network.UpdateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 		release = cmp.Or(requested, mostCommon)
 		if rollout := table.FindCommand(func(other *reservation.Command) bool { return other.RolloutRelease != "" }); rollout != nil {
 			release = cmp.Or(requested, rollout.RolloutRelease)
@@ -120,41 +124,41 @@ func (n *Network) chooseJoinRelease(ctx context.Context, requested, mostCommon s
 
 // createReservedNodes reserves the named nodes until the end of the command, and provisions them.
 // Some hosts of contacts also store that the names are used, in case the nodes' own hosts are lost.
-func (n *Network) createReservedNodes(ctx context.Context, names []string, locations []location, inputs provisioning, contacts []NodeStatus) error {
+func createReservedNodes(ctx context.Context, network *apply.Executor, names []string, locations []location, inputs provisioning, contacts []inventory.NodeStatus) error {
 	var counterHosts []string
 	for _, contact := range contacts {
 		if len(counterHosts) < nameCounterCopyCount && contact.Host != inventory.LocalHost {
-			counterHosts = appendUnique(counterHosts, contact.Host)
+			counterHosts = collections.AppendUnique(counterHosts, contact.Host)
 		}
 	}
 	admit := func(_ *reservation.Table, self *reservation.Command) *reservation.Command {
 		self.Reserve(reservation.Stop, names)
 		return nil
 	}
-	err := n.runExclusively(ctx, names, admit, func() error {
-		return cmp.Or(n.provisionNodes(ctx, names, locations, inputs), n.publishSettings(ctx, counterHosts))
+	err := network.RunExclusively(ctx, names, admit, func() error {
+		return cmp.Or(provisionNodes(ctx, network, names, locations, inputs), network.PublishSettings(ctx, counterHosts))
 	})
 	if err != nil {
 		return err
 	}
-	return n.updateCommand(ctx, func(_ *reservation.Table, self *reservation.Command) error {
+	return network.UpdateCommand(ctx, func(_ *reservation.Table, self *reservation.Command) error {
 		self.JoinRelease = ""
 		return nil
 	})
 }
 
-func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provisioning, err error) {
+func buildProvisioning(options AddOptions, statuses []inventory.NodeStatus) (inputs provisioning, err error) {
 	if options.SnapshotFile != "" {
 		inputs.snapshotPath = options.SnapshotFile
 		if _, _, err = snapshot.ReadFile(options.SnapshotFile); err == nil {
 			inputs.snapshotHash, err = host.HashFile(options.SnapshotFile)
 		}
 		if err != nil {
-			return inputs, newOptionError("read snapshot: %w", err)
+			return inputs, plan.NewOptionError("read snapshot: %w", err)
 		}
 	}
 	if options.PartitionOf != "" {
-		neighbors, err := Selector{Names: []string{options.PartitionOf}}.selectNodes(statuses, matchAnyNode)
+		neighbors, err := plan.Selector{Names: []string{options.PartitionOf}}.SelectNodes(statuses, plan.MatchAnyNode)
 		if err != nil {
 			return inputs, err
 		}
@@ -165,77 +169,55 @@ func buildProvisioning(options AddOptions, statuses []NodeStatus) (inputs provis
 
 // allocateNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
 // surveyed has the settings that the hosts have stored.
-func (n *Network) allocateNodes(ctx context.Context, options AddOptions, surveyed settings, statuses []NodeStatus, locations []location, failures map[string]error) (names []string, err error) {
-	genesis, err := n.GetGenesis()
+func allocateNodes(ctx context.Context, network *apply.Executor, options AddOptions, surveyed spec.Settings, statuses []inventory.NodeStatus, locations []location, failures map[string]error) (names []string, err error) {
+	genesis, err := network.GetGenesis()
 	if err != nil {
 		return nil, err
 	}
-	owner := n.Environment.IdentifySelf()
-	isUnusable := buildSet(inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool {
+	owner := network.Environment.IdentifySelf()
+	isUnusable := collections.BuildSet(inventory.ListNames(collections.Filter(statuses, func(status inventory.NodeStatus) bool {
 		if status.State == inventory.Creating { // It can move to another host of its site.
 			return !slices.ContainsFunc(locations, func(candidate location) bool { return candidate.site == status.Site })
 		}
-		return isUncontrolled(status)
+		return plan.IsUncontrolled(status)
 	})))
-	err = n.updateState(ctx, func(current *state) error {
+	err = network.UpdateState(ctx, func(current *spec.State) error {
 		for index := range current.Nodes {
 			entry := &current.Nodes[index]
 			isMatch := (entry.State == inventory.Creating || entry.State == inventory.Active) && entry.Archive == options.Archive &&
 				entry.FirstRelease == options.Release && cmp.Or(options.Site, entry.Site) == entry.Site
-			if len(names) < options.Count && isMatch && entry.isOrphaned(n.Environment) && !isUnusable[entry.Name] {
+			if len(names) < options.Count && isMatch && entry.IsOrphaned(network.Environment) && !isUnusable[entry.Name] {
 				entry.Owner, names = owner, append(names, entry.Name)
 			}
 		}
-		if err := current.checkGrowth(genesis, options.Count-len(names)); err != nil {
+		if err := checkGrowth(current, genesis, options.Count-len(names)); err != nil {
 			return err
 		}
-		current.Settings.mergeChanges(surveyed)
-		placer := newPlacer(current.excludeRetiringHosts(locations), current.Nodes)
+		current.Settings.MergeChanges(surveyed)
+		placer := newPlacer(excludeRetiringHosts(current, locations), current.Nodes)
 		addedCount := options.Count - len(names)
 		for len(names) < options.Count {
 			chosen, found := placer.placeNode(options.Site)
 			if !found {
 				return newPlacementError(options.Site, failures)
 			}
-			names = append(names, current.appendNode(nodeEntry{
-				Node: Node{Site: chosen.site, Host: chosen.host, Archive: options.Archive}, FirstRelease: options.Release, Owner: owner,
+			names = append(names, current.AppendNode(spec.NodeEntry{
+				Node: inventory.Node{Site: chosen.site, Host: chosen.host, Archive: options.Archive}, FirstRelease: options.Release, Owner: owner,
 			}))
 		}
-		return current.checkMemory(locations, genesis.AccountCount, addedCount)
+		return checkMemory(current, locations, genesis.AccountCount, addedCount)
 	})
 	return names, err
 }
 
 // checkGrowth refuses addedCount more nodes if the genesis parameters are unsafe at the resulting size.
-func (s *state) checkGrowth(genesis *chain.Genesis, addedCount int) error {
-	nodeCount := addedCount + len(filterSlice(s.Nodes, func(entry nodeEntry) bool { return entry.State != inventory.Drained }))
+func checkGrowth(s *spec.State, genesis *chain.Genesis, addedCount int) error {
+	nodeCount := addedCount + len(collections.Filter(s.Nodes, func(entry spec.NodeEntry) bool { return entry.State != inventory.Drained }))
 	if nodeCount <= len(genesis.Validators) { // Create has checked that size.
 		return nil
 	}
 	if err := snow.CheckSafety(genesis.Parameters, nodeCount); err != nil {
-		return newOptionError("cannot add %d nodes: %w. Both are fixed at genesis, so that takes a new network", addedCount, err)
+		return plan.NewOptionError("cannot add %d nodes: %w. Both are fixed at genesis, so that takes a new network", addedCount, err)
 	}
 	return nil
-}
-
-// listSites returns the genesis sites, and those of hosts that were added later.
-func (s *state) listSites() []string {
-	sites := slices.Clone(s.Settings.Sites)
-	for _, record := range s.Hosts {
-		if record.Site != "" {
-			sites = appendUnique(sites, record.Site)
-		}
-	}
-	return sites
-}
-
-// findMostCommonRelease returns the release of most active nodes, or fallback if none is known.
-func findMostCommonRelease(statuses []NodeStatus, fallback string) string {
-	counts := map[string]int{fallback: 0}
-	for _, status := range statuses {
-		if status.State == inventory.Active && status.Release != "" {
-			counts[status.Release]++
-		}
-	}
-	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
 }

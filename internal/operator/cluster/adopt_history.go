@@ -8,26 +8,28 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
 // AdoptHistory makes the chain record the IDs of the blocks at heights that the named node withholds. It
 // returns once the node serves them, and fails if it makes no progress for archiveChangeTimeout. An archive node
 // stands in for a drained one.
-func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.HeightRange) error {
+func AdoptHistory(ctx context.Context, network *apply.Executor, name string, heights client.HeightRange) error {
 	requested := inventory.Heights{heights}
-	name, err := n.copyDrainedHistory(ctx, name, requested)
+	name, err := copyDrainedHistory(ctx, network, name, requested)
 	if err != nil {
 		return err
 	}
 	var previous inventory.Heights
 	for progressAt := time.Now(); ; {
-		current, err := n.GetInventory(ctx)
+		current, err := network.GetInventory(ctx)
 		if err != nil {
 			return err
 		}
-		if current.Nodes = current.Filter(func(status NodeStatus) bool { return status.Name == name && status.IsServing() }); len(current.Nodes) == 0 {
+		if current.Nodes = current.Filter(func(status inventory.NodeStatus) bool { return status.Name == name && status.IsServing() }); len(current.Nodes) == 0 {
 			return fmt.Errorf("no serving or drained node is called %s", name)
 		}
 		withheld := requested.Intersect(current.Nodes[0].Detail.WithheldRanges)
@@ -41,7 +43,7 @@ func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.
 		case time.Since(progressAt) > archiveChangeTimeout:
 			return fmt.Errorf("%s still withholds heights %s: only blocks whose span has no hash on the chain can be adopted; start a node that has their ID lists", name, withheld)
 		}
-		err = n.submitArchiveChanges(ctx, current, []client.ArchiveChange{{Kind: client.AdoptHistory, Heights: heights}})
+		err = submitArchiveChanges(ctx, network, current, []client.ArchiveChange{{Kind: client.AdoptHistory, Heights: heights}})
 		if client.HasCode(err, client.CodeForbidden) || !clock.Sleep(ctx, archiveChangeInterval) {
 			return errors.Join(context.Cause(ctx), err)
 		}
@@ -50,17 +52,19 @@ func (n *Network) AdoptHistory(ctx context.Context, name string, heights client.
 
 // copyDrainedHistory returns the node that is to adopt the blocks of the named one. If that has drained, it copies
 // those of requested that no node serves to an archive node, which withholds them for lack of a proof.
-func (n *Network) copyDrainedHistory(ctx context.Context, name string, requested inventory.Heights) (holderName string, err error) {
-	current, err := n.GetInventory(ctx)
-	drained := current.Filter(func(status NodeStatus) bool { return status.Name == name && isDrainedWithData(status) })
+func copyDrainedHistory(ctx context.Context, network *apply.Executor, name string, requested inventory.Heights) (holderName string, err error) {
+	current, err := network.GetInventory(ctx)
+	drained := current.Filter(func(status inventory.NodeStatus) bool { return status.Name == name && plan.IsDrainedWithData(status) })
 	if err != nil || len(drained) == 0 {
 		return name, err
 	}
-	archives := current.Filter(func(status NodeStatus) bool { return status.Archive && status.IsServing() && !isUncontrolled(status) })
+	archives := current.Filter(func(status inventory.NodeStatus) bool {
+		return status.Archive && status.IsServing() && !plan.IsUncontrolled(status)
+	})
 	if len(archives) == 0 {
 		return "", fmt.Errorf("%s has drained, and no archive node serves that could take its blocks: run 'snownet up' or 'snownet add --archive'", name)
 	}
-	ctx, endCommand, err := n.beginCommand(ctx)
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -68,16 +72,16 @@ func (n *Network) copyDrainedHistory(ctx context.Context, name string, requested
 	archive := archives[0]
 	unserved := inventory.NewHeights(slices.Concat(current.ListMissingHeights(), current.GetArchiveSet().Discarded))
 	missing := requested.Intersect(unserved).Subtract(archive.ListHeldHeights()).Subtract(archive.Detail.WithheldRanges)
-	anchors, err := n.listUnprovenAnchors(ctx, drained[0].Node, missing)
+	anchors, err := listUnprovenAnchors(ctx, network, drained[0].Node, missing)
 	if err != nil || len(anchors) == 0 {
 		return archive.Name, err
 	}
-	return archive.Name, n.fillArchive(ctx, newNodeCopy(drained[0].Node), archive.Node, nil, anchors)
+	return archive.Name, fillArchive(ctx, network, newNodeCopy(drained[0].Node), archive.Node, nil, anchors)
 }
 
 // listUnprovenAnchors returns the highest block of each range that the stopped node source stores within missing.
-func (n *Network) listUnprovenAnchors(ctx context.Context, source Node, missing inventory.Heights) (anchors []anchor, err error) {
-	sourceHost, err := n.ConnectHost(source.Host)
+func listUnprovenAnchors(ctx context.Context, network *apply.Executor, source inventory.Node, missing inventory.Heights) (anchors []anchor, err error) {
+	sourceHost, err := network.ConnectHost(source.Host)
 	if err != nil {
 		return nil, err
 	}

@@ -19,10 +19,15 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/transport"
 )
 
@@ -43,10 +48,10 @@ type testAgent struct {
 	extraTasks []host.AnyTask
 }
 
-func startAgent(t testing.TB, network *Network, options host.Options) *testAgent {
+func startAgent(t testing.TB, network *apply.Executor, options host.Options) *testAgent {
 	t.Helper()
 	require.NoError(t, network.Init())
-	options.RootDirectory, options.CredentialFile = t.TempDir(), network.getPath(CredentialFileName)
+	options.RootDirectory, options.CredentialFile = t.TempDir(), network.GetPath(spec.CredentialFileName)
 	started := &testAgent{address: "127.0.0.1:0", options: options}
 	started.serve(t)
 	t.Cleanup(func() {
@@ -60,7 +65,7 @@ func (a *testAgent) serve(t testing.TB) {
 	t.Helper()
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask, ReadHeadTask, ReadHistoryHeadTask}
+	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask}
 	for _, task := range a.extraTasks {
 		if !slices.ContainsFunc(server.Tasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {
 			server.Tasks = append(server.Tasks, task)
@@ -100,10 +105,10 @@ func reservePort(t testing.TB, address netip.AddrPort) (release func()) {
 	return sync.OnceFunc(func() { require.NoError(t, syscall.Close(socket)) })
 }
 
-func startOnAgents(t *testing.T, network *Network, nodeCount int, agents ...*testAgent) {
+func startOnAgents(t *testing.T, network *apply.Executor, nodeCount int, agents ...*testAgent) {
 	t.Helper()
-	addresses := mapSlice(agents, func(started *testAgent) string { return started.address })
-	_, err := network.Up(t.Context(), UpOptions{NodeCount: nodeCount, AccountCount: 10, HostAddresses: addresses})
+	addresses := collections.Map(agents, func(started *testAgent) string { return started.address })
+	_, err := Up(t.Context(), network, UpOptions{NodeCount: nodeCount, AccountCount: 10, HostAddresses: addresses})
 	require.NoError(t, err)
 }
 
@@ -134,7 +139,7 @@ func TestUpPlacesNodesOnUsableHostsOnly(t *testing.T) {
 			t.Errorf("%s is %s on %s", status.Name, status.Health, status.Host)
 		}
 	}
-	descriptions, _ := describeHosts(t.Context(), hostGroup{network: network, addresses: mapSlice(agents[2:6], func(a *testAgent) string { return a.address })})
+	descriptions, _ := observe.DescribeHosts(t.Context(), observe.HostGroup{Network: network.Observer, Addresses: collections.Map(agents[2:6], func(a *testAgent) string { return a.address })})
 	for _, usable := range agents[2:6] {
 		if !descriptions[usable.address].HasAccounts {
 			t.Errorf("host %s lacks the accounts", usable.address)
@@ -149,16 +154,16 @@ func TestNodesOutliveTheirAgent(t *testing.T) {
 	startOnAgents(t, network, 2, first, second)
 	pid := getStatuses(t, network)[1].PID
 	second.stop()
-	report := buildReport(getStatuses(t, network))
+	report := observe.BuildReport(getStatuses(t, network))
 	if !report.Nodes[0].IsServing() || report.Nodes[1].Health != inventory.HealthUnreachable || report.UnreachableHosts[second.address] == "" {
 		t.Fatalf("report %+v, expected only the second host to be unreachable", report)
 	}
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	requireErrorText(t, err, second.address)
 
 	second.serve(t)
 	clocktest.WaitUntil(t, hosttest.WaitTimeout, "the restarted agent reports its node", func() bool { return getStatuses(t, network)[1].PID == pid })
-	stopped, err := network.Down(t.Context(), DownOptions{})
+	stopped, err := Down(t.Context(), network, DownOptions{})
 	requireNames(t, stopped, err, "n1")
 }
 
@@ -166,9 +171,9 @@ func TestAttachTakesOver(t *testing.T) {
 	t.Parallel()
 	original, successor := newNetwork(t), newNetwork(t)
 	startOnAgents(t, original, 3, startAgent(t, original, host.Options{Site: "east"}), startAgent(t, original, host.Options{Site: "west"}))
-	names, err := original.Add(t.Context(), AddOptions{Site: "west"})
+	names, err := Add(t.Context(), original, AddOptions{Site: "west"})
 	requireNames(t, names, err, "n3")
-	require.NoError(t, successor.Attach(t.Context(), original.getPath(OperatorFileName), nil))
+	require.NoError(t, Attach(t.Context(), successor, original.GetPath(spec.OperatorFileName), nil))
 
 	expected, _ := original.ListNodes()
 	if nodes, err := successor.ListNodes(); err != nil || !slices.Equal(nodes, expected) {
@@ -176,12 +181,12 @@ func TestAttachTakesOver(t *testing.T) {
 	}
 	_, err = successor.GetAccounts()
 	require.NoError(t, err)
-	names, err = successor.Add(t.Context(), AddOptions{})
+	names, err = Add(t.Context(), successor, AddOptions{})
 	requireNames(t, names, err, "n4")
-	names, err = original.Add(t.Context(), AddOptions{})
+	names, err = Add(t.Context(), original, AddOptions{})
 	requireNames(t, names, err, "n5")
 	var lines []string
-	err = successor.ReadLogs(t.Context(), LogOptions{Selector: selectNames("n1", "n4"), LineCount: 1}, func(_, line string) error {
+	err = successor.ReadLogs(t.Context(), observe.LogOptions{Selector: selectNames("n1", "n4"), LineCount: 1}, func(_, line string) error {
 		lines = append(lines, line)
 		return nil
 	})
@@ -193,10 +198,10 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	if _, err := agent.NewClient(agent.NewHTTPClient(transport.OS{}, p2p.NewCredential(), connectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
+	if _, err := agent.NewClient(agent.NewHTTPClient(transport.OS{}, p2p.NewCredential(), observe.ConnectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
 		t.Error("a client with another credential was served")
 	}
-	otherNetwork, err := hostGroup{network: network, genesisHash: chain.Hash{1}}.connectHost(started.address)
+	otherNetwork, err := observe.HostGroup{Network: network.Observer, GenesisHash: chain.Hash{1}}.ConnectHost(started.address)
 	require.NoError(t, err)
 	requireErrorText(t, otherNetwork.Uninstall(t.Context()), "holds another network")
 
@@ -216,12 +221,12 @@ func TestUpStartsTheNodesOfAHostThatAnswersLate(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	first, late := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{first.address, late.address}}))
+	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{first.address, late.address}}))
 	late.stop()
 	// The first progress message follows the query that the host has missed.
 	var restartAgent sync.Once
 	network.ReportProgress = func(string, ...any) { restartAgent.Do(func() { late.serve(t) }) }
-	report, err := network.Up(t.Context(), UpOptions{})
+	report, err := Up(t.Context(), network, UpOptions{})
 	require.NoError(t, err)
 	require.Empty(t, report.Outliers)
 }
@@ -233,7 +238,7 @@ func TestSelectorContactsOnlyItsHosts(t *testing.T) {
 	startOnAgents(t, network, 3, first, second, dead)
 	dead.stop()
 	network.ReportProgress = func(format string, arguments ...any) { t.Errorf(format, arguments...) }
-	names, err := network.Fault(t.Context(), FaultOptions{Action: host.Pause, Selector: Selector{Host: first.address + "," + second.address}})
+	names, err := Fault(t.Context(), network, FaultOptions{Action: host.Pause, Selector: plan.Selector{Host: first.address + "," + second.address}})
 	requireNames(t, names, err, "n0", "n1")
 	network.ReportProgress = func(string, ...any) {}
 }

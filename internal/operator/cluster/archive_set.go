@@ -12,8 +12,13 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 const (
@@ -25,21 +30,21 @@ const (
 
 var errNoQuorum = errors.New("a change of the archive set needs a quorum that serves")
 
-// changeArchiveSet submits the changes that plan returns for one inventory after another, until it returns
-// none. The chain ignores a change if an archive was removed after that inventory, so plan decides again.
-func (n *Network) changeArchiveSet(ctx context.Context, plan func(inventory.Inventory) ([]client.ArchiveChange, error)) error {
+// changeArchiveSet submits the changes that decide returns for one inventory after another, until it returns
+// none. The chain ignores a change if an archive was removed after that inventory, so it decides again.
+func changeArchiveSet(ctx context.Context, network *apply.Executor, decide func(inventory.Inventory) ([]client.ArchiveChange, error)) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, archiveChangeTimeout, fmt.Errorf("the chain has not changed the archive set within %s", archiveChangeTimeout))
 	defer cancel()
 	for {
-		current, err := n.GetInventory(ctx)
+		current, err := network.GetInventory(ctx)
 		if err != nil {
 			return err
 		}
-		changes, err := plan(current)
+		changes, err := decide(current)
 		if err != nil || len(changes) == 0 {
 			return err
 		}
-		if err = n.submitArchiveChanges(ctx, current, changes); errors.Is(err, errNoQuorum) || client.HasCode(err, client.CodeForbidden) {
+		if err = submitArchiveChanges(ctx, network, current, changes); errors.Is(err, errNoQuorum) || client.HasCode(err, client.CodeForbidden) {
 			return err
 		}
 		if !clock.Sleep(ctx, archiveChangeInterval) {
@@ -49,24 +54,24 @@ func (n *Network) changeArchiveSet(ctx context.Context, plan func(inventory.Inve
 }
 
 // submitArchiveChanges sends changes to a random serving node, as of the archive set of current.
-func (n *Network) submitArchiveChanges(ctx context.Context, current inventory.Inventory, changes []client.ArchiveChange) error {
+func submitArchiveChanges(ctx context.Context, network *apply.Executor, current inventory.Inventory, changes []client.ArchiveChange) error {
 	source, isFound := current.FindArchiveSetSource()
-	serving := current.Filter(NodeStatus.IsServing)
+	serving := current.Filter(inventory.NodeStatus.IsServing)
 	if !isFound || len(serving) == 0 {
 		return errNoQuorum
 	}
-	stored, stateErr := n.readState()
-	credential, err := p2p.ReadCredential(n.getPath(CredentialFileName))
+	stored, stateErr := network.ReadState()
+	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
 	if err := errors.Join(stateErr, err); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, decisionLimits.probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, observe.DecisionLimits.ProbeTimeout)
 	defer cancel()
 	target := serving[rand.IntN(len(serving))]
 	for _, change := range changes {
 		change.Epoch, change.RequestHeight = *cmp.Or(source.Detail.Epoch, new(uint32)), source.Detail.ArchiveSet.Height
 		change.Token = credential.ComputeArchiveToken(stored.GenesisHash, change.FormatSignedText())
-		if _, err := n.newNodeClient(target.APIURL).ChangeArchives(ctx, change); err != nil {
+		if _, err := network.NewNodeClient(target.APIURL).ChangeArchives(ctx, change); err != nil {
 			return fmt.Errorf("send %s to %s: %w", change.Kind, target.Name, err)
 		}
 	}
@@ -75,25 +80,25 @@ func (n *Network) submitArchiveChanges(ctx context.Context, current inventory.In
 
 // RemoveArchives takes the named nodes, which have left or are lost, out of the archive set. It only reports a
 // failure, since a member that never answers lets no node prune.
-func (n *Network) RemoveArchives(ctx context.Context, names []string) error {
+func RemoveArchives(ctx context.Context, network *apply.Executor, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	if remaining, err := n.removeArchives(ctx, names); err != nil && len(remaining) > 0 && ctx.Err() == nil {
-		n.ReportProgress("%v. Later, run 'snownet drain %s'", err, strings.Join(remaining, " "))
+	if remaining, err := removeArchives(ctx, network, names); err != nil && len(remaining) > 0 && ctx.Err() == nil {
+		network.ReportProgress("%v. Later, run 'snownet drain %s'", err, strings.Join(remaining, " "))
 	}
 	return context.Cause(ctx)
 }
 
 // removeArchives is RemoveArchives. After a failure it returns those of names that are still in the set.
-func (n *Network) removeArchives(ctx context.Context, names []string) (remaining []string, err error) {
-	err = n.changeArchiveSet(ctx, func(current inventory.Inventory) (changes []client.ArchiveChange, err error) {
+func removeArchives(ctx context.Context, network *apply.Executor, names []string) (remaining []string, err error) {
+	err = changeArchiveSet(ctx, network, func(current inventory.Inventory) (changes []client.ArchiveChange, err error) {
 		remaining = nil
 		members := current.GetArchiveSet().Members
-		for _, member := range filterSlice(members, func(member client.Archive) bool { return slices.Contains(names, member.Name) }) {
-			remaining, changes = appendUnique(remaining, member.Name), append(changes, client.ArchiveChange{Kind: client.RemoveArchive, Instance: member.Instance})
+		for _, member := range collections.Filter(members, func(member client.Archive) bool { return slices.Contains(names, member.Name) }) {
+			remaining, changes = collections.AppendUnique(remaining, member.Name), append(changes, client.ArchiveChange{Kind: client.RemoveArchive, Instance: member.Instance})
 		}
-		hasSuccessor := slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
+		hasSuccessor := slices.ContainsFunc(current.Nodes, func(status inventory.NodeStatus) bool {
 			return status.Archive && status.Detail != nil && !slices.Contains(names, status.Name)
 		})
 		if len(changes) > 0 && len(changes) == len(members) && !hasSuccessor {
@@ -104,133 +109,102 @@ func (n *Network) removeArchives(ctx context.Context, names []string) (remaining
 	return remaining, err
 }
 
-// applyArchiveSettings completes the promotions that a drain has deferred, and applies planDisabledArchives to
+// applyArchiveSettings completes the promotions that a drain has deferred, and applies DisableArchives to
 // a network that was created without archive nodes.
-func (n *Network) applyArchiveSettings(ctx context.Context, statuses []NodeStatus) {
-	stored, err := n.readState()
+func applyArchiveSettings(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus) {
+	stored, err := network.ReadState()
 	hasPromoted := false
 	if err == nil {
-		hasPromoted, err = n.promoteSuccessors(ctx, inventory.Inventory{Nodes: statuses}, nil)
+		hasPromoted, err = promoteSuccessors(ctx, network, inventory.Inventory{Nodes: statuses}, nil)
 	}
 	if err == nil && hasPromoted {
-		err = n.waitForEach(ctx, "take the archive role", inventory.ListNames(statuses), func(status NodeStatus) bool {
+		err = network.WaitForEach(ctx, "take the archive role", inventory.ListNames(statuses), func(status inventory.NodeStatus) bool {
 			return !status.Archive || status.Unmanaged || !status.IsServing() || status.Detail.Archive
 		})
 	}
 	if err == nil && stored.Settings.ArchiveCount == 0 {
-		err = n.changeArchiveSet(ctx, planDisabledArchives)
+		err = changeArchiveSet(ctx, network, plan.DisableArchives)
 	}
 	if err != nil {
-		n.ReportProgress("update the archive set: %v", err)
+		network.ReportProgress("update the archive set: %v", err)
 	}
 }
 
 // DisableArchives is the operator's confirmation that a network without an archive node has none that is unknown either.
-func (n *Network) DisableArchives(ctx context.Context) error {
-	ctx, endCommand, err := n.beginCommand(ctx)
+func DisableArchives(ctx context.Context, network *apply.Executor) error {
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return err
 	}
 	defer endCommand()
-	return n.changeArchiveSet(ctx, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
-		if !slices.ContainsFunc(current.Nodes, NodeStatus.IsServing) {
+	return changeArchiveSet(ctx, network, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
+		if !slices.ContainsFunc(current.Nodes, inventory.NodeStatus.IsServing) {
 			return nil, errNoQuorum
 		} else if current.MayHaveArchive() {
 			return nil, errors.New("the network has an archive node, or a silent host may have one; see 'snownet status'")
 		}
-		return planConfirmedDisabledArchives(current)
+		return plan.PlanConfirmedDisabledArchives(current)
 	})
 }
 
-// planDisabledArchives is planConfirmedDisabledArchives if the chain proves that no archive node is unknown.
-// A migrated chain does not: release 1 stores no name of an evicted one, and later releases may have forgotten it.
-func planDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
-	if set := current.GetArchiveSet(); set.IsMigrated && !set.IsDisabled && !current.MayHaveArchive() {
-		return nil, errors.New("an evicted node that was started by hand under an earlier release may be an archive, so three nodes keep each block. " +
-			"Start that node or, if there is none, run 'snownet disable-archives'")
-	}
-	return planConfirmedDisabledArchives(current)
-}
-
-// planConfirmedDisabledArchives disables the archives, unless one has been added. It then discards the heights below
-// the oldest stored block, which a generated or migrated network lacks from its start.
-func planConfirmedDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
-	_, isKnown := current.FindArchiveSetSource()
-	hasUnknownRoles := len(current.SilentHosts) > 0 || slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.Unmanaged && status.Detail == nil })
-	switch set := current.GetArchiveSet(); {
-	case !isKnown || current.MayHaveArchive():
-		return nil, nil
-	case !set.IsDisabled && hasUnknownRoles:
-		return nil, errors.New("a silent host or hand-started node may be an archive, so three nodes keep each block until 'snownet up' reaches all of them")
-	case !set.IsDisabled:
-		return []client.ArchiveChange{{Kind: client.DisableArchives}}, nil
-	}
-	missing, held := current.ListMissingHeights(), current.ListCopies(nil).Held
-	if len(missing) == 0 || len(held) == 0 || missing[0].Last >= held[0].First || len(current.ListPossibleHolders()) > 0 ||
-		slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool { return status.IsPresent() && len(status.ListHeldHeights()) == 0 }) {
-		return nil, nil
-	}
-	return []client.ArchiveChange{{Kind: client.Discard, Heights: missing[0]}}, nil
-}
-
 // buildAbsentArchives returns a status for each of names, which are among Inventory.ListAbsentArchives.
-func buildAbsentArchives(names []string) []NodeStatus {
-	return mapSlice(names, func(name string) NodeStatus {
-		return NodeStatus{Node: Node{Name: name, State: inventory.Draining, Archive: true}}
+func buildAbsentArchives(names []string) []inventory.NodeStatus {
+	return collections.Map(names, func(name string) inventory.NodeStatus {
+		return inventory.NodeStatus{Node: inventory.Node{Name: name, State: inventory.Draining, Archive: true}}
 	})
 }
 
 // drainAbsentArchives replaces and returns those of candidates that are among Inventory.ListAbsentArchives.
 // It refuses if they may hold the only copy of a block.
-func (n *Network) drainAbsentArchives(ctx context.Context, candidates []string) ([]string, error) {
-	stored, err := n.readState()
-	if err != nil || len(filterSlice(stored.findEntries(candidates), func(entry *nodeEntry) bool { return entry.State != inventory.Drained })) == len(candidates) {
+func drainAbsentArchives(ctx context.Context, network *apply.Executor, candidates []string) ([]string, error) {
+	stored, err := network.ReadState()
+	if err != nil || len(collections.Filter(stored.FindEntries(candidates), func(entry *spec.NodeEntry) bool { return entry.State != inventory.Drained })) == len(candidates) {
 		return nil, err
 	}
-	current, err := n.GetInventory(ctx)
-	names := filterSlice(current.ListAbsentArchives(), func(name string) bool { return slices.Contains(candidates, name) })
+	current, err := network.GetInventory(ctx)
+	names := collections.Filter(current.ListAbsentArchives(), func(name string) bool { return slices.Contains(candidates, name) })
 	if err != nil || len(names) == 0 {
 		return nil, err
 	}
-	if err := checkMissingHeights(current, names); err != nil {
+	if err := plan.CheckMissingHeights(current, names); err != nil {
 		return nil, fmt.Errorf("%w. Start it, or give those heights up with 'snownet discard --force'", err)
 	}
-	if err := n.restoreArchiveCount(ctx, buildAbsentArchives(names)); err != nil {
+	if err := restoreArchiveCount(ctx, network, buildAbsentArchives(names)); err != nil {
 		return nil, err
 	}
-	_, err = n.removeArchives(ctx, names)
+	_, err = removeArchives(ctx, network, names)
 	return names, err
 }
 
 // replaceArchivesOfHosts promotes successors for the archive nodes on the hosts at addresses, which are being
 // removed, and returns their names. The launcher's absent archives count as theirs if no other host is unknown.
 // It only reports a failed promotion, since a forced removal must also work without any other host.
-func (n *Network) replaceArchivesOfHosts(ctx context.Context, addresses []string) ([]string, error) {
-	current, err := n.GetInventory(ctx)
+func replaceArchivesOfHosts(ctx context.Context, network *apply.Executor, addresses []string) ([]string, error) {
+	current, err := network.GetInventory(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isRemoved := buildSet(addresses)
-	removed := current.Filter(func(status NodeStatus) bool { return isRemoved[status.Host] })
+	isRemoved := collections.BuildSet(addresses)
+	removed := current.Filter(func(status inventory.NodeStatus) bool { return isRemoved[status.Host] })
 	if unknown := current.ListUnknownHosts(); len(unknown) > 0 && !slices.ContainsFunc(unknown, func(address string) bool { return !isRemoved[address] }) {
-		removed = append(removed, buildAbsentArchives(filterSlice(current.ListAbsentArchives(), IsLauncherName))...)
+		removed = append(removed, buildAbsentArchives(collections.Filter(current.ListAbsentArchives(), inventory.IsLauncherName))...)
 	}
-	if _, err := n.promoteSuccessors(ctx, current, filterSlice(removed, NodeStatus.IsPresent)); err != nil {
-		n.ReportProgress("hand over the archive role: %v. Run 'snownet add --archive'", err)
+	if _, err := promoteSuccessors(ctx, network, current, collections.Filter(removed, inventory.NodeStatus.IsPresent)); err != nil {
+		network.ReportProgress("hand over the archive role: %v. Run 'snownet add --archive'", err)
 	}
-	return inventory.ListNames(filterSlice(removed, func(status NodeStatus) bool { return status.Archive })), context.Cause(ctx)
+	return inventory.ListNames(collections.Filter(removed, func(status inventory.NodeStatus) bool { return status.Archive })), context.Cause(ctx)
 }
 
 // Discard records on the chain that the network no longer keeps the blocks at heights, so that clients get
 // "pruned" for them instead of 503. It deletes nothing. force skips only inventory.ErrMayBeHeld.
-func (n *Network) Discard(ctx context.Context, heights inventory.Heights, force bool) error {
-	ctx, endCommand, err := n.beginCommand(ctx)
+func Discard(ctx context.Context, network *apply.Executor, heights inventory.Heights, force bool) error {
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return err
 	}
 	defer endCommand()
-	return n.changeArchiveSet(ctx, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
-		if !slices.ContainsFunc(current.Nodes, NodeStatus.IsServing) {
+	return changeArchiveSet(ctx, network, func(current inventory.Inventory) ([]client.ArchiveChange, error) {
+		if !slices.ContainsFunc(current.Nodes, inventory.NodeStatus.IsServing) {
 			return nil, errNoQuorum
 		}
 		if err := current.CanDiscard(heights); errors.Is(err, inventory.ErrMayBeHeld) && !force {
@@ -239,21 +213,12 @@ func (n *Network) Discard(ctx context.Context, heights inventory.Heights, force 
 			return nil, err
 		}
 		if missing := heights.Intersect(current.ListMissingHeights()); !force {
-			if err := n.checkNoDrainedNodeHolds(ctx, current, missing); err != nil {
+			if err := checkNoDrainedNodeHolds(ctx, network, current, missing); err != nil {
 				return nil, fmt.Errorf("%w. Run 'snownet up', which copies them to an archive node, or pass --force", err)
 			}
 		}
-		return mapSlice(heights.Subtract(current.GetArchiveSet().Discarded), func(kept client.HeightRange) client.ArchiveChange {
+		return collections.Map(heights.Subtract(current.GetArchiveSet().Discarded), func(kept client.HeightRange) client.ArchiveChange {
 			return client.ArchiveChange{Kind: client.Discard, Heights: kept}
 		}), nil
 	})
-}
-
-// markKnownArchives gives the archive role to the present nodes whose name is in the archive set.
-func markKnownArchives(statuses []NodeStatus) {
-	members := inventory.Inventory{Nodes: statuses}.GetArchiveSet().Members
-	isArchive := buildSet(mapSlice(members, func(member client.Archive) string { return member.Name }))
-	for index, status := range statuses {
-		statuses[index].Archive = status.Archive || status.IsPresent() && isArchive[status.Name]
-	}
 }

@@ -17,9 +17,9 @@ func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
 	require.NoError(t, err)
 	current.Nodes[1].Archive = true
 
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n0", "n2"}))
+	require.NoError(t, ReplaceLostArchives(t.Context(), network, current, []string{"n1"}, []string{"n0", "n2"}))
 	require.False(t, getStatuses(t, network)[2].Archive, "n0 is an intact archive node")
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n1"}, []string{"n2"}))
+	require.NoError(t, ReplaceLostArchives(t.Context(), network, current, []string{"n1"}, []string{"n2"}))
 	require.True(t, getStatuses(t, network)[2].Archive)
 }
 
@@ -30,7 +30,7 @@ func TestFailedPromotionListsNoArchiveNode(t *testing.T) {
 	startOnAgents(t, network, 2, first, second)
 	statuses := getStatuses(t, network)
 	second.stop()
-	_, err := network.promoteSuccessors(t.Context(), inventory.Inventory{Nodes: statuses}, statuses[:1])
+	_, err := promoteSuccessors(t.Context(), network, inventory.Inventory{Nodes: statuses}, statuses[:1])
 	require.Error(t, err)
 	require.False(t, getStatuses(t, network)[1].Archive)
 }
@@ -42,7 +42,7 @@ func TestLostNodeWithAnUnknownRoleGetsASuccessor(t *testing.T) {
 	current, err := network.GetInventory(t.Context())
 	require.NoError(t, err)
 	current.Nodes[0].Archive, current.Nodes[0].Unmanaged = false, true
-	require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, []string{"n1"}))
+	require.NoError(t, ReplaceLostArchives(t.Context(), network, current, []string{"n0"}, []string{"n1"}))
 	require.True(t, getStatuses(t, network)[1].Archive)
 }
 
@@ -62,7 +62,7 @@ func TestLostArchiveThatAnotherDirectoryPromotedGetsASuccessor(t *testing.T) {
 			current, err := network.GetInventory(t.Context())
 			require.NoError(t, err)
 			current.ArchiveCount = test.archiveCount
-			require.NoError(t, network.ReplaceLostArchives(t.Context(), current, []string{"n0"}, []string{"n1"}))
+			require.NoError(t, ReplaceLostArchives(t.Context(), network, current, []string{"n0"}, []string{"n1"}))
 			require.Equal(t, test.isPromoted, getStatuses(t, network)[1].Archive)
 		})
 	}

@@ -14,9 +14,12 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -29,14 +32,14 @@ const damagedArchiveHeight = 7
 
 // startWithDamagedArchive starts the archive nodes n0 and n1 on an agent with extraTasks. Both report
 // damagedArchiveHeight, which is corrupt on n1 and which a mock never repairs. repairArchive restores that block.
-func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network *Network, intactDirectory string, repairArchive func()) {
+func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network *apply.Executor, intactDirectory string, repairArchive func()) {
 	network = newNetwork(t)
-	network.repairInterval = time.Millisecond
+	network.RepairInterval = time.Millisecond
 	hosting := startAgent(t, network, host.Options{})
 	hosting.stop()
 	hosting.extraTasks = extraTasks
 	hosting.serve(t)
-	_, err := network.Up(t.Context(), UpOptions{NodeCount: 6, ArchiveCount: new(2), AccountCount: 10, HostAddresses: []string{hosting.address}})
+	_, err := Up(t.Context(), network, UpOptions{NodeCount: 6, ArchiveCount: new(2), AccountCount: 10, HostAddresses: []string{hosting.address}})
 	require.NoError(t, err)
 	getDataDirectory := func(name string) string { return filepath.Join(hosting.options.RootDirectory, "nodes", name, "data") }
 	for _, name := range []string{"n0", "n1"} {
@@ -60,63 +63,63 @@ func startWithDamagedArchive(t *testing.T, extraTasks ...host.AnyTask) (network 
 
 func TestResyncKeepsTheOnlyIntactCopyOfABlock(t *testing.T) {
 	t.Parallel()
-	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
-	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
-	_, err := network.Restart(t.Context(), options)
-	require.ErrorIs(t, err, errDamagedCopy)
+	network, intactDirectory, repairArchive := startWithDamagedArchive(t, observe.VerifyHistoryTask)
+	options := plan.RestartOptions{Selector: selectNames("n0"), Resync: true}
+	_, err := Restart(t.Context(), network, options)
+	require.ErrorIs(t, err, plan.ErrDamagedCopy)
 	require.ErrorContains(t, err, "heights 7 of n0")
 	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
 	require.NoError(t, err)
 
 	repairArchive()
-	names, err := network.Restart(t.Context(), options)
+	names, err := Restart(t.Context(), network, options)
 	requireNames(t, names, err, "n0")
 }
 
 func TestResyncDetectsDamageAtTheEndOfTheOtherHistory(t *testing.T) {
 	t.Parallel()
-	network, intactDirectory, _ := startWithDamagedArchive(t, VerifyHistoryTask)
+	network, intactDirectory, _ := startWithDamagedArchive(t, observe.VerifyHistoryTask)
 	damagedDirectory := filepath.Join(intactDirectory, "..", "..", "n1", "data")
 	require.NoError(t, statefile.RemoveMatching(vfs.OS{}, filepath.Join(damagedDirectory, "history"), `[0-9].*`))
-	options := RestartOptions{Selector: selectNames("n0"), Resync: true}
-	_, err := network.Restart(t.Context(), options)
-	require.ErrorIs(t, err, errDamagedCopy)
+	options := plan.RestartOptions{Selector: selectNames("n0"), Resync: true}
+	_, err := Restart(t.Context(), network, options)
+	require.ErrorIs(t, err, plan.ErrDamagedCopy)
 	require.ErrorContains(t, err, "heights 1-20 of n0")
 
 	appendHistory(t, damagedDirectory, 1, interval.Range{First: 1, Last: 19})
-	_, err = network.Restart(t.Context(), options)
-	require.ErrorIs(t, err, errDamagedCopy)
+	_, err = Restart(t.Context(), network, options)
+	require.ErrorIs(t, err, plan.ErrDamagedCopy)
 	require.ErrorContains(t, err, "heights 20 of n0")
 
 	appendHistory(t, damagedDirectory, 1, interval.Range{First: 20, Last: 20})
-	names, err := network.Restart(t.Context(), options)
+	names, err := Restart(t.Context(), network, options)
 	requireNames(t, names, err, "n0")
 }
 
 func TestHeightsWrittenAfterTheStatusAreNoGaps(t *testing.T) {
 	t.Parallel()
 	gaps := inventory.AllHeights().Subtract(inventory.Heights{{First: 2, Last: 10}})
-	status := NodeStatus{Detail: &client.Status{AcceptedHeight: 30}}
-	require.Equal(t, "1", excludeUnwrittenHeights(gaps, status).String())
+	status := inventory.NodeStatus{Detail: &client.Status{AcceptedHeight: 30}}
+	require.Equal(t, "1", plan.ExcludeUnwrittenHeights(gaps, status).String())
 	status.Detail.HistoryRanges = []client.HeightRange{{First: 1, Last: 20}}
-	require.Equal(t, "1, 11-20", excludeUnwrittenHeights(gaps, status).String())
+	require.Equal(t, "1, 11-20", plan.ExcludeUnwrittenHeights(gaps, status).String())
 }
 
 func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 	t.Parallel()
-	network, intactDirectory, repairArchive := startWithDamagedArchive(t, VerifyHistoryTask)
-	names, err := network.Drain(t.Context(), selectNames("n0"))
+	network, intactDirectory, repairArchive := startWithDamagedArchive(t, observe.VerifyHistoryTask)
+	names, err := Drain(t.Context(), network, selectNames("n0"))
 	requireNames(t, names, err, "n0")
 	_, headID, err := history.ReadHead(intactDirectory, 20)
 	require.NoError(t, err)
 	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(intactDirectory, "../../n1/data", hosttest.BlockFileName), client.BlockHeader{ID: headID.String()}))
-	network.progressTimeout = time.Millisecond // The successor's backfill never ends.
-	require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), names), inventory.ErrHistory.Error())
+	network.ProgressTimeout = time.Millisecond // The successor's backfill never ends.
+	require.ErrorContains(t, deleteDrainedNodes(t.Context(), network, names), inventory.ErrHistory.Error())
 	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
 	require.NoError(t, err)
 
 	repairArchive()
-	require.NoError(t, network.deleteDrainedNodes(t.Context(), names))
+	require.NoError(t, deleteDrainedNodes(t.Context(), network, names))
 	require.NoDirExists(t, intactDirectory)
 }
 
@@ -124,8 +127,8 @@ func TestDrainedArchiveWithTheOnlyIntactCopyIsNotDeleted(t *testing.T) {
 func TestResyncKeepsTheOnlyIntactCopyIfTheVerificationFails(t *testing.T) {
 	t.Parallel()
 	network, intactDirectory, _ := startWithDamagedArchive(t)
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Resync: true})
-	require.ErrorIs(t, err, errDamagedCopy)
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n0"), Resync: true})
+	require.ErrorIs(t, err, plan.ErrDamagedCopy)
 	_, err = store.ReadAcceptedHeader(intactDirectory, damagedArchiveHeight)
 	require.NoError(t, err)
 }
@@ -152,11 +155,11 @@ func TestVerificationIsCanceledOnlyIfTheHostStopsAnswering(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		target := slowHost{pausedAt: time.Now().Add(90 * time.Minute)}
-		_, err := verifyHistoryOnHost(t.Context(), target, "n1")
+		_, err := observe.VerifyHistoryOnHost(t.Context(), target, "n1")
 		require.NoError(t, err)
-		_, err = verifyHistoryOnHost(t.Context(), target, "n1")
+		_, err = observe.VerifyHistoryOnHost(t.Context(), target, "n1")
 		require.ErrorContains(t, err, "has not answered")
-		require.LessOrEqual(t, time.Since(target.pausedAt), hostLossTimeout)
+		require.LessOrEqual(t, time.Since(target.pausedAt), observe.HostLossTimeout)
 	})
 }
 
@@ -164,13 +167,13 @@ func TestArchiveBehindASilentAgentIsNoCopy(t *testing.T) {
 	t.Parallel()
 	var current inventory.Inventory
 	for _, name := range []string{"n0", "n1"} {
-		status := NodeStatus{Node: Node{Name: name, State: inventory.Active, Archive: true}, HostUnreachable: name == "n1"}
+		status := inventory.NodeStatus{Node: inventory.Node{Name: name, State: inventory.Active, Archive: true}, HostUnreachable: name == "n1"}
 		status.SetDetail(&client.Status{Health: client.HealthServing, Archive: true, AcceptedHeight: 20, HistoryRanges: []client.HeightRange{{First: 1, Last: 20}}})
 		current.Nodes = append(current.Nodes, status)
 	}
 	require.NoError(t, current.CheckHistoryIsCopied([]string{"n0"}), "n1 itself reports every block")
-	gaps, err := newNetwork(t).verifyRemainingArchives(t.Context(), current, func(status NodeStatus) bool { return status.Name == "n0" })
+	gaps, err := newNetwork(t).VerifyRemainingArchives(t.Context(), current, func(status inventory.NodeStatus) bool { return status.Name == "n0" })
 	require.NoError(t, err)
-	require.ErrorIs(t, gaps.checkCopiesAreIntact(current, []string{"n0"}), errDamagedCopy)
-	require.ErrorIs(t, gaps.excludeDamagedHeights(current).ListCopies([]string{"n0"}).CheckCovers("n0", true, inventory.Heights{{First: 1, Last: 20}}), inventory.ErrHistory)
+	require.ErrorIs(t, gaps.CheckCopiesAreIntact(current, []string{"n0"}), plan.ErrDamagedCopy)
+	require.ErrorIs(t, gaps.ExcludeDamagedHeights(current).ListCopies([]string{"n0"}).CheckCovers("n0", true, inventory.Heights{{First: 1, Last: 20}}), inventory.ErrHistory)
 }

@@ -9,8 +9,13 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -21,17 +26,17 @@ const skippedNameCount = 1000
 // Attach rebuilds the directory from the agents of a running network. path is an operator file,
 // and hostAddresses, if any, replace its host list. If the directory holds the secrets already,
 // path may be a hosts file instead. Attaching again picks up what other operators have changed.
-func (n *Network) Attach(ctx context.Context, path string, hostAddresses []string) error {
-	return n.runCreationLocked(ctx, func() error {
-		existing, err := n.readState()
-		if errors.Is(err, ErrNoNetwork) {
-			existing = &state{}
+func Attach(ctx context.Context, network *apply.Executor, path string, hostAddresses []string) error {
+	return runCreationLocked(ctx, network, func() error {
+		existing, err := network.ReadState()
+		if errors.Is(err, spec.ErrNoNetwork) {
+			existing = &spec.State{}
 		} else if err != nil {
 			return err
 		} else if len(existing.Hosts) == 0 {
-			return fmt.Errorf("%s holds a one-machine network: pass another --dir", n.directory)
+			return fmt.Errorf("%s holds a one-machine network: pass another --dir", network.GetDirectory())
 		}
-		addresses, err := n.importOperatorFile(path)
+		addresses, err := network.ImportOperatorFile(path)
 		if err != nil {
 			return err
 		}
@@ -39,106 +44,100 @@ func (n *Network) Attach(ctx context.Context, path string, hostAddresses []strin
 			addresses = hostAddresses
 		}
 		if len(addresses) == 0 {
-			return newOptionError("%s lists no hosts: pass --hosts, or use the file as 'snownet up --hosts' rewrote it", path)
+			return plan.NewOptionError("%s lists no hosts: pass --hosts, or use the file as 'snownet up --hosts' rewrote it", path)
 		}
-		current, err := n.collectState(ctx, addresses, existing)
+		current, err := collectState(ctx, network, addresses, existing)
 		if err != nil {
 			return err
 		}
-		if err := n.checkAccountSeed(); err != nil {
+		if err := network.CheckAccountSeed(); err != nil {
 			return err
 		}
-		return errors.Join(n.writeOperatorFile(addresses), statefile.RunLocked(ctx, n.Environment.Files, n.getPath(stateLockName), func() error {
-			if latest, err := n.readState(); err == nil {
-				current.keepConcurrentChanges(existing, latest, func(entry nodeEntry) bool { return !n.Environment.HasExited(entry.Owner) })
+		return errors.Join(network.WriteOperatorFile(addresses), statefile.RunLocked(ctx, network.Environment.Files, network.GetPath(spec.StateLockName), func() error {
+			if latest, err := network.ReadState(); err == nil {
+				keepConcurrentChanges(current, existing, latest, func(entry spec.NodeEntry) bool { return !network.Environment.HasExited(entry.Owner) })
 			}
-			return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
+			return statefile.WriteJSONReserved(network.Environment.Files, network.GetPath(spec.StateFileName), current)
 		}))
 	})
 }
 
 // keepConcurrentChanges adds to s, which was collected from existing, what other commands of the directory have
 // stored in latest: the nodes that are new or that they own, their settings and their announcements.
-func (s *state) keepConcurrentChanges(existing, latest *state, isOwned func(nodeEntry) bool) {
-	s.Settings.mergeChanges(latest.Settings)
+func keepConcurrentChanges(s *spec.State, existing, latest *spec.State, isOwned func(spec.NodeEntry) bool) {
+	s.Settings.MergeChanges(latest.Settings)
 	s.Announcements = latest.Announcements
 	for _, entry := range latest.Nodes {
 		isListed := slices.ContainsFunc(s.Hosts, func(record inventory.HostRecord) bool { return record.Address == entry.Host })
-		if isListed && (isOwned(entry) || len(existing.findEntries([]string{entry.Name})) == 0) {
-			s.Nodes = append(filterSlice(s.Nodes, func(other nodeEntry) bool { return other.Name != entry.Name }), entry)
+		if isListed && (isOwned(entry) || len(existing.FindEntries([]string{entry.Name})) == 0) {
+			s.Nodes = append(collections.Filter(s.Nodes, func(other spec.NodeEntry) bool { return other.Name != entry.Name }), entry)
 		}
 	}
-	sortEntries(s.Nodes)
+	spec.SortEntries(s.Nodes)
 }
 
-// hasLostState reports whether the directory is that of a one-machine network without its state file.
-// An agent's directory has no account seed.
-func (n *Network) hasLostState() bool {
-	return !statefile.Exists(n.getPath(stateFileName)) && n.local.HasNodes() && statefile.Exists(n.getPath(accountSeedFileName))
-}
-
-// restoreLostState rebuilds the state from the nodes' records if hasLostState, so that no process is orphaned.
-func (n *Network) restoreLostState(ctx context.Context) error {
-	if !n.hasLostState() {
+// restoreLostState rebuilds the state from the nodes' records if HasLostState, so that no process is orphaned.
+func restoreLostState(ctx context.Context, network *apply.Executor) error {
+	if !network.HasLostState() {
 		return nil
 	}
-	return n.runCreationLocked(ctx, func() error {
-		if !n.hasLostState() {
+	return runCreationLocked(ctx, network, func() error {
+		if !network.HasLostState() {
 			return nil
 		}
-		n.ReportProgress("%s is missing, so it is rebuilt from the nodes' files", n.getPath(stateFileName))
-		current, err := n.collectState(ctx, []string{inventory.LocalHost}, &state{})
+		network.ReportProgress("%s is missing, so it is rebuilt from the nodes' files", network.GetPath(spec.StateFileName))
+		current, err := collectState(ctx, network, []string{inventory.LocalHost}, &spec.State{})
 		if err != nil {
 			return err
 		}
 		current.Hosts = nil
-		return statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current)
+		return statefile.WriteJSONReserved(network.Environment.Files, network.GetPath(spec.StateFileName), current)
 	})
 }
 
 // collectState downloads the genesis, and returns the state that the hosts describe. The nodes of a
 // silent host are taken from existing.
-func (n *Network) collectState(ctx context.Context, addresses []string, existing *state) (*state, error) {
-	group := n.newHostGroup(existing, addresses).ignoreHostIDs()
-	descriptions, failures := describeHosts(ctx, group)
-	group.addresses = filterSlice(addresses, func(address string) bool { return descriptions[address].HasAccounts })
-	if len(group.addresses) == 0 {
-		return nil, errors.Join(errors.New("no agent that answers holds a network"), joinHostFailures(failures))
+func collectState(ctx context.Context, network *apply.Executor, addresses []string, existing *spec.State) (*spec.State, error) {
+	group := network.NewHostGroup(existing, addresses).IgnoreHostIDs()
+	descriptions, failures := observe.DescribeHosts(ctx, group)
+	group.Addresses = collections.Filter(addresses, func(address string) bool { return descriptions[address].HasAccounts })
+	if len(group.Addresses) == 0 {
+		return nil, errors.Join(errors.New("no agent that answers holds a network"), plan.JoinHostFailures(failures))
 	}
-	group.genesisHash = n.chooseGenesis(ctx, group, descriptions)
+	group.GenesisHash = chooseGenesis(ctx, network, group, descriptions)
 	for address, description := range descriptions {
-		if !description.GenesisHash.IsZero() && description.GenesisHash != group.genesisHash {
+		if !description.GenesisHash.IsZero() && description.GenesisHash != group.GenesisHash {
 			failures[address] = host.NewOtherNetworkError(description.GenesisHash)
 			delete(descriptions, address)
 		}
 	}
-	n.reportHostFailures(failures)
-	group.addresses = filterSlice(group.addresses, func(address string) bool { return failures[address] == nil })
-	reports, statusFailures := callHosts(ctx, group, queryTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeStatus, error) {
+	network.ReportHostFailures(failures)
+	group.Addresses = collections.Filter(group.Addresses, func(address string) bool { return failures[address] == nil })
+	reports, statusFailures := observe.CallHosts(ctx, group, observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) ([]host.NodeStatus, error) {
 		return target.GetStatus(ctx, host.StatusRequest{})
 	})
-	if err := errors.Join(joinHostFailures(statusFailures), n.downloadGenesis(ctx, group)); err != nil {
+	if err := errors.Join(plan.JoinHostFailures(statusFailures), downloadGenesis(ctx, network, group)); err != nil {
 		return nil, err
 	}
 
-	current := existing.clone()
-	current.Version, current.GenesisHash, current.Hosts = stateVersion, group.genesisHash, nil
+	current := existing.Clone()
+	current.Version, current.GenesisHash, current.Hosts = spec.StateVersion, group.GenesisHash, nil
 	current.Releases = nil // Another operator may have given a name to another binary.
-	current.Nodes = filterSlice(existing.Nodes, func(entry nodeEntry) bool { return failures[entry.Host] != nil })
+	current.Nodes = collections.Filter(existing.Nodes, func(entry spec.NodeEntry) bool { return failures[entry.Host] != nil })
 	chosenReports := map[string]host.NodeStatus{}
 	for _, address := range addresses {
 		description := descriptions[address]
 		if slices.ContainsFunc(current.Hosts, func(earlier inventory.HostRecord) bool {
-			return hostAnswer{description, reports[address]}.isSameHost(hostAnswer{descriptions[earlier.Address], reports[earlier.Address]})
+			return observe.HostAnswer{Description: description, Nodes: reports[address]}.IsSameHost(observe.HostAnswer{Description: descriptions[earlier.Address], Nodes: reports[earlier.Address]})
 		}) {
-			n.ReportProgress("host %s is left out, because it is another address of a listed host", address)
+			network.ReportProgress("host %s is left out, because it is another address of a listed host", address)
 			continue
 		}
-		otherSettings := decodeSettings(description)
+		otherSettings := spec.DecodeSettings(description)
 		if otherSettings.NextNodeIndex > current.Settings.NextNodeIndex {
 			current.Settings, otherSettings = otherSettings, current.Settings
 		}
-		current.Settings.mergeChanges(otherSettings)
+		current.Settings.MergeChanges(otherSettings)
 		record := inventory.HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)
@@ -147,23 +146,23 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 	}
 	for _, record := range current.Hosts {
 		for _, report := range reports[record.Address] {
-			if current.isStoppedSupersededCopy(record.Address, report) {
+			if current.IsStoppedSupersededCopy(record.Address, report) {
 				continue
 			}
 			// A node that moved during creation also has a copy that never ran, and a replaced one a superseded copy.
 			if chosen := chosenReports[report.Name]; !chosen.WasStarted || report.PID != 0 && chosen.StopCause == inventory.StoppedByOperator {
-				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry nodeEntry) bool { return entry.Name == report.Name })
-				current.Nodes = append(current.Nodes, existing.buildAttachedEntry(record, report))
+				current.Nodes = slices.DeleteFunc(current.Nodes, func(entry spec.NodeEntry) bool { return entry.Name == report.Name })
+				current.Nodes = append(current.Nodes, buildAttachedEntry(existing, record, report))
 				chosenReports[report.Name] = report
 			}
 		}
 	}
-	group.addresses = filterSlice(addresses, func(address string) bool { return failures[address] == nil })
-	current.addUnrecordedNodes(n.listUnrecordedNodes(ctx, group), existing)
+	group.Addresses = collections.Filter(addresses, func(address string) bool { return failures[address] == nil })
+	addUnrecordedNodes(current, listUnrecordedNodes(ctx, network, group), existing)
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	sortEntries(current.Nodes)
+	spec.SortEntries(current.Nodes)
 	if slices.ContainsFunc(addresses, func(address string) bool {
 		if description, hasAnswered := descriptions[address]; hasAnswered {
 			return description.GenesisHash.IsZero() && !description.LoadOnly
@@ -177,20 +176,20 @@ func (n *Network) collectState(ctx context.Context, addresses []string, existing
 
 // chooseGenesis returns the hash of the network that the account seed belongs to, or else that of the first
 // host of group. A host that missed the deletion of an earlier network still holds that one.
-func (n *Network) chooseGenesis(ctx context.Context, group hostGroup, descriptions map[string]host.Description) chain.Hash {
-	firstHash := descriptions[group.addresses[0]].GenesisHash
-	seed, err := n.GetAccountSeed()
-	if err != nil || !slices.ContainsFunc(group.addresses, func(address string) bool { return descriptions[address].GenesisHash != firstHash }) {
+func chooseGenesis(ctx context.Context, network *apply.Executor, group observe.HostGroup, descriptions map[string]host.Description) chain.Hash {
+	firstHash := descriptions[group.Addresses[0]].GenesisHash
+	seed, err := network.GetAccountSeed()
+	if err != nil || !slices.ContainsFunc(group.Addresses, func(address string) bool { return descriptions[address].GenesisHash != firstHash }) {
 		return firstHash
 	}
 	isChecked := map[chain.Hash]bool{}
-	for _, address := range group.addresses {
+	for _, address := range group.Addresses {
 		genesisHash := descriptions[address].GenesisHash
 		if isChecked[genesisHash] {
 			continue
 		}
 		firstAccount := make(chain.Accounts, chain.AccountSize)
-		err := group.callHost(ctx, address, queryTimeout, func(ctx context.Context, target host.Host) error {
+		err := group.CallHost(ctx, address, observe.QueryTimeout, func(ctx context.Context, target host.Host) error {
 			contents, err := target.ReadFile(ctx, host.File{Kind: host.AccountsFile})
 			if err != nil {
 				return err
@@ -198,54 +197,41 @@ func (n *Network) chooseGenesis(ctx context.Context, group hostGroup, descriptio
 			_, err = io.ReadFull(contents, firstAccount)
 			return errors.Join(err, contents.Close())
 		})
-		if isChecked[genesisHash] = err == nil; err == nil && isSeedOfAccounts(seed, firstAccount) {
+		if isChecked[genesisHash] = err == nil; err == nil && spec.IsSeedOfAccounts(seed, firstAccount) {
 			return genesisHash
 		}
 	}
 	return firstHash
 }
 
-// buildAttachedEntry is buildEntry. If the node's record is unavailable, report has only its name, so the rest is from s or the host.
-func (s *state) buildAttachedEntry(record inventory.HostRecord, report host.NodeStatus) nodeEntry {
-	entry := buildEntry(record.Address, report)
+// buildAttachedEntry is BuildEntry. If the node's record is unavailable, report has only its name, so the rest is from s or the host.
+func buildAttachedEntry(s *spec.State, record inventory.HostRecord, report host.NodeStatus) spec.NodeEntry {
+	entry := spec.BuildEntry(record.Address, report)
 	if report.Site != "" {
 		return entry
-	} else if known := s.findEntries([]string{report.Name}); len(known) > 0 && known[0].Host == record.Address {
+	} else if known := s.FindEntries([]string{report.Name}); len(known) > 0 && known[0].Host == record.Address {
 		return *known[0]
 	}
-	entry.Site = cmp.Or(record.Site, formatSiteName(0))
+	entry.Site = cmp.Or(record.Site, spec.FormatSiteName(0))
 	return entry
 }
 
-func buildEntry(address string, report host.NodeStatus) nodeEntry {
-	node := Node{
-		Name: report.Name, Site: report.Site, Host: address, APIURL: report.APIURL, PeerAddress: report.PeerAddress,
-		DataDirectory: report.DataDirectory, Instance: report.Instance, Archive: report.Archive, State: inventory.Active,
-	}
-	if report.Drained {
-		node.State = inventory.Drained
-	} else if report.Draining {
-		node.State = inventory.Draining
-	}
-	return nodeEntry{Node: node}
-}
-
 // downloadGenesis copies both genesis files from the first host of group that has them intact.
-func (n *Network) downloadGenesis(ctx context.Context, group hostGroup) error {
+func downloadGenesis(ctx context.Context, network *apply.Executor, group observe.HostGroup) error {
 	failures := map[string]error{}
-	for _, address := range group.addresses {
-		err := n.downloadGenesisFromHost(ctx, group, address)
+	for _, address := range group.Addresses {
+		err := downloadGenesisFromHost(ctx, network, group, address)
 		if err == nil {
-			n.reportHostFailures(failures)
+			network.ReportHostFailures(failures)
 			return nil
 		}
 		failures[address] = fmt.Errorf("download the genesis: %w", err)
 	}
-	return joinHostFailures(failures)
+	return plan.JoinHostFailures(failures)
 }
 
-func (n *Network) downloadGenesisFromHost(ctx context.Context, group hostGroup, address string) error {
-	source, err := group.connectHost(address)
+func downloadGenesisFromHost(ctx context.Context, network *apply.Executor, group observe.HostGroup, address string) error {
+	source, err := group.ConnectHost(address)
 	if err != nil {
 		return err
 	}
@@ -254,12 +240,12 @@ func (n *Network) downloadGenesisFromHost(ctx context.Context, group hostGroup, 
 		if err != nil {
 			return fmt.Errorf("download %s from %s: %w", name, address, err)
 		}
-		return errors.Join(host.WriteVerified(n.Environment.Files, n.getPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
+		return errors.Join(host.WriteVerified(network.Environment.Files, network.GetPath(host.GenesisDirectoryName, name), file, contents), contents.Close())
 	}
-	if err := downloadFile(host.File{Kind: host.GenesisFile, Hash: group.genesisHash}, chain.GenesisFileName); err != nil {
+	if err := downloadFile(host.File{Kind: host.GenesisFile, Hash: group.GenesisHash}, chain.GenesisFileName); err != nil {
 		return err
 	}
-	genesis, err := n.GetGenesis()
+	genesis, err := network.GetGenesis()
 	if err != nil {
 		return err
 	}

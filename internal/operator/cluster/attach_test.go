@@ -9,8 +9,11 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -21,13 +24,13 @@ func TestAttachSkipsAHostOfAnEarlierNetwork(t *testing.T) {
 	foreign, second := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 3, foreign, second)
 	foreign.stop()
-	_, err := network.Down(t.Context(), DownOptions{Delete: true, Force: true})
+	_, err := Down(t.Context(), network, DownOptions{Delete: true, Force: true})
 	require.NoError(t, err)
 	foreign.serve(t)
 	startOnAgents(t, network, 1, foreign, second)
 	attached := attachNetwork(t, network)
-	require.Equal(t, []string{"n0"}, findNames(t, attached, NodeStatus.IsPresent))
-	names, err := attached.Add(t.Context(), AddOptions{})
+	require.Equal(t, []string{"n0"}, findNames(t, attached, inventory.NodeStatus.IsPresent))
+	names, err := Add(t.Context(), attached, AddOptions{})
 	requireNames(t, names, err, "n1")
 }
 
@@ -40,7 +43,7 @@ func TestAttachSkipsAHostWithDamagedAccounts(t *testing.T) {
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, statefile.Write(vfs.OS{}, path, make([]byte, len(expected))))
-	accounts, err := os.ReadFile(attachNetwork(t, network).getPath(host.GenesisDirectoryName, chain.AccountsFileName))
+	accounts, err := os.ReadFile(attachNetwork(t, network).GetPath(host.GenesisDirectoryName, chain.AccountsFileName))
 	require.NoError(t, err)
 	require.Equal(t, expected, accounts)
 }
@@ -50,10 +53,10 @@ func TestAttachReusesNoNameOfAnEmptiedHost(t *testing.T) {
 	network := newNetwork(t)
 	first, emptied := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, first, emptied)
-	names, err := network.Add(t.Context(), AddOptions{})
+	names, err := Add(t.Context(), network, AddOptions{})
 	requireNames(t, names, err, "n1")
 	require.NoError(t, host.NewLocal(emptied.options).Uninstall(t.Context()))
-	names, err = attachNetwork(t, network).Add(t.Context(), AddOptions{})
+	names, err = Add(t.Context(), attachNetwork(t, network), AddOptions{})
 	requireNames(t, names, err, "n1002")
 }
 
@@ -64,10 +67,10 @@ func TestEveryDirectoryAddsNodesWithTheLatestRetention(t *testing.T) {
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
 	earlier := attachNetwork(t, network)
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, RetentionBytes: retentionBytes})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, RetentionBytes: retentionBytes})
 	require.NoError(t, err)
-	for _, attached := range []*Network{earlier, attachNetwork(t, network)} {
-		names, err := attached.Add(t.Context(), AddOptions{})
+	for _, attached := range []*apply.Executor{earlier, attachNetwork(t, network)} {
+		names, err := Add(t.Context(), attached, AddOptions{})
 		require.NoError(t, err)
 		config, err := statefile.ReadJSON[nodeconfig.Config](filepath.Join(started.options.RootDirectory, "nodes", names[0], "node.json"))
 		require.NoError(t, err)
@@ -79,31 +82,33 @@ func TestAttachingAgainKeepsTheAnnouncedEpoch(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
-	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
+	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
 		current.Settings.Epoch = 3
 		return nil
 	}))
-	require.NoError(t, network.Attach(t.Context(), network.getPath(OperatorFileName), nil))
-	current, err := network.readState()
+	require.NoError(t, Attach(t.Context(), network, network.GetPath(spec.OperatorFileName), nil))
+	current, err := network.ReadState()
 	require.NoError(t, err)
 	require.EqualValues(t, 3, current.Settings.Epoch)
 }
 
 func TestAttachKeepsWhatItKnowsOfANodeWhoseRecordIsUnavailable(t *testing.T) {
-	known := nodeEntry{Node: Node{Name: "n1", Site: "east", Host: "a:7400", Archive: true, State: inventory.Drained}}
-	existing, record := &state{Nodes: []nodeEntry{known}}, inventory.HostRecord{Address: "a:7400", Site: "west"}
+	known := spec.NodeEntry{Node: inventory.Node{Name: "n1", Site: "east", Host: "a:7400", Archive: true, State: inventory.Drained}}
+	existing, record := &spec.State{Nodes: []spec.NodeEntry{known}}, inventory.HostRecord{Address: "a:7400", Site: "west"}
 	var report host.NodeStatus
 	report.Name = "n1"
-	require.Equal(t, known, existing.buildAttachedEntry(record, report))
-	require.Equal(t, "west", new(state).buildAttachedEntry(record, report).Site)
+	require.Equal(t, known, buildAttachedEntry(existing, record, report))
+	require.Equal(t, "west", buildAttachedEntry(new(spec.State), record, report).Site)
 }
 
 func TestAttachKeepsTheNodesOfAConcurrentAdd(t *testing.T) {
-	newEntry := func(name string) nodeEntry { return nodeEntry{Node: Node{Name: name, Host: "a:7400"}} }
-	existing := &state{Nodes: []nodeEntry{newEntry("n0"), newEntry("n1")}}
-	latest := &state{Nodes: []nodeEntry{newEntry("n0"), newEntry("n1"), newEntry("n2")}, Settings: settings{NextNodeIndex: 3}}
-	collected := &state{Hosts: []inventory.HostRecord{{Address: "a:7400"}}}
-	collected.keepConcurrentChanges(existing, latest, func(entry nodeEntry) bool { return entry.Name == "n1" })
+	newEntry := func(name string) spec.NodeEntry {
+		return spec.NodeEntry{Node: inventory.Node{Name: name, Host: "a:7400"}}
+	}
+	existing := &spec.State{Nodes: []spec.NodeEntry{newEntry("n0"), newEntry("n1")}}
+	latest := &spec.State{Nodes: []spec.NodeEntry{newEntry("n0"), newEntry("n1"), newEntry("n2")}, Settings: spec.Settings{NextNodeIndex: 3}}
+	collected := &spec.State{Hosts: []inventory.HostRecord{{Address: "a:7400"}}}
+	keepConcurrentChanges(collected, existing, latest, func(entry spec.NodeEntry) bool { return entry.Name == "n1" })
 	require.Equal(t, latest.Nodes[1:], collected.Nodes)
 	require.Equal(t, 3, collected.Settings.NextNodeIndex)
 }

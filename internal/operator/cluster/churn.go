@@ -13,9 +13,14 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // The defaults and limits of ChurnOptions.
@@ -31,17 +36,6 @@ const (
 	maxChurnBacklog = 5 * time.Second
 	// maxChurnFailures ends the churn early.
 	maxChurnFailures = 10
-)
-
-// ChurnAction is one kind of change that Churn makes.
-type ChurnAction string
-
-// A crash is a SIGKILL and a later start.
-const (
-	ChurnJoin    ChurnAction = "join"
-	ChurnDrain   ChurnAction = "drain"
-	ChurnRestart ChurnAction = "restart"
-	ChurnCrash   ChurnAction = "crash"
 )
 
 // ChurnOptions describe a period of churn.
@@ -62,18 +56,18 @@ type ChurnOptions struct {
 func (o ChurnOptions) Validate() error {
 	switch {
 	case o.Rate != 0 && !(o.Rate >= 0.001 && o.Rate <= maxChurnRate):
-		return newOptionError("rate %g must be 0.001 to %d actions a second", o.Rate, maxChurnRate)
+		return plan.NewOptionError("rate %g must be 0.001 to %d actions a second", o.Rate, maxChurnRate)
 	case !(o.MaxDown >= 0 && o.MaxDown <= maxChurnMaxDown):
-		return newOptionError("max-down %g must be above 0 and at most %g, so that a quorum remains", o.MaxDown, maxChurnMaxDown)
+		return plan.NewOptionError("max-down %g must be above 0 and at most %g, so that a quorum remains", o.MaxDown, maxChurnMaxDown)
 	case o.Duration < 0:
-		return newOptionError("duration %s must not be negative", o.Duration)
+		return plan.NewOptionError("duration %s must not be negative", o.Duration)
 	}
 	return nil
 }
 
 // ChurnReport counts what Churn did.
 type ChurnReport struct {
-	Completed map[ChurnAction]int `json:"completed"`
+	Completed map[plan.ChurnAction]int `json:"completed"`
 	// Skipped counts the turns when no action was possible within ChurnOptions.MaxDown, or that came too late.
 	Skipped int `json:"skipped"`
 	// Abandoned counts the actions whose node's host stopped answering.
@@ -84,18 +78,16 @@ type ChurnReport struct {
 
 // FormatCompleted returns the number of completed actions of each kind, as one line of text.
 func (r *ChurnReport) FormatCompleted() string {
-	return strings.Join(mapSlice([]ChurnAction{ChurnJoin, ChurnDrain, ChurnRestart, ChurnCrash}, func(action ChurnAction) string {
+	return strings.Join(collections.Map([]plan.ChurnAction{plan.ChurnJoin, plan.ChurnDrain, plan.ChurnRestart, plan.ChurnCrash}, func(action plan.ChurnAction) string {
 		return english.Plural(r.Completed[action], string(action), "")
 	}), ", ")
 }
 
 // churner is one call of Churn.
 type churner struct {
-	network    *Network
-	random     *rand.Rand
-	targetSize int
-	// downLimit is ChurnOptions.MaxDown as a number of nodes.
-	downLimit    int
+	network      *apply.Executor
+	random       *rand.Rand
+	limits       plan.ChurnLimits
 	beforeDelete func(context.Context, []string)
 
 	mutex sync.Mutex
@@ -104,23 +96,20 @@ type churner struct {
 	report                       ChurnReport
 }
 
-// errNoRoom is the refusal of a turn in which no action is within the limits.
-var errNoRoom = errors.New("no action is within the limits")
-
 // Churn joins, drains, restarts and crashes nodes at random, keeping the network near its present
 // size, and deletes the files of the nodes that it drains. When ctx or the duration ends, it
 // finishes the actions in progress. It fails if one of them failed.
-func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport, error) {
+func Churn(ctx context.Context, network *apply.Executor, options ChurnOptions) (*ChurnReport, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	options.Rate, options.MaxDown = cmp.Or(options.Rate, DefaultChurnRate), cmp.Or(options.MaxDown, DefaultChurnMaxDown)
-	ctx, endCommand, err := n.beginCommand(ctx)
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer endCommand()
-	churn, err := n.newChurner(options)
+	churn, err := newChurner(network, options)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +122,7 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 	var workers sync.WaitGroup
 	startedAt, startedCount := time.Now(), 0
 	for nextTurnAt := startedAt; err == nil; {
-		var observed observation
+		var observed observe.Observation
 		observed, err = churn.observeNodes(ctx)
 		// A large network takes longer to observe than one interval, so several turns may be due.
 		for backlog := time.Duration(0); err == nil && !nextTurnAt.After(time.Now()); backlog += interval {
@@ -141,18 +130,18 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 			var turn *churnTurn
 			if turn, err = churn.beginTurn(ctx, observed, backlog); turn != nil {
 				startedCount++
-				workers.Go(func() { churn.runTurn(turn, n.ReportProgress) })
+				workers.Go(func() { churn.runTurn(turn, network.ReportProgress) })
 			}
 		}
 		if err == nil {
-			err = n.sleepUntil(ctx, nextTurnAt)
+			err = network.SleepUntil(ctx, nextTurnAt)
 		}
 	}
 	if ctx.Err() != nil {
 		err = nil
 	}
 	actionsPerSecond := float64(startedCount) / time.Since(startedAt).Seconds()
-	n.ReportProgress("finishing the actions in progress")
+	network.ReportProgress("finishing the actions in progress")
 	workers.Wait()
 	churn.report.ActionsPerSecond = actionsPerSecond
 	if failures := churn.report.Failures; len(failures) > 0 {
@@ -161,35 +150,35 @@ func (n *Network) Churn(ctx context.Context, options ChurnOptions) (*ChurnReport
 	return &churn.report, err
 }
 
-func (n *Network) newChurner(options ChurnOptions) (*churner, error) {
-	nodes, err := n.ListNodes()
+func newChurner(network *apply.Executor, options ChurnOptions) (*churner, error) {
+	nodes, err := network.ListNodes()
 	if err != nil {
 		return nil, err
 	}
 	// The actions use their own handle, whose progress is discarded.
-	quietNetwork, err := NewInEnvironment(n.Environment, n.directory)
+	quietNetwork, err := apply.NewExecutorInEnvironment(network.Environment, network.GetDirectory())
 	if err != nil {
 		return nil, err
 	}
-	quietNetwork.Origin, quietNetwork.progressTimeout = n.Origin, n.progressTimeout
-	size := len(filterSlice(nodes, func(node Node) bool { return node.State == inventory.Active }))
+	quietNetwork.Origin, quietNetwork.ProgressTimeout = network.Origin, network.ProgressTimeout
+	size := len(collections.Filter(nodes, func(node inventory.Node) bool { return node.State == inventory.Active }))
 	return &churner{
 		network: quietNetwork, random: rand.New(rand.NewPCG(options.Seed, 0)), beforeDelete: options.BeforeDelete,
-		targetSize: size, downLimit: max(1, int(options.MaxDown*float64(size))),
-		report: ChurnReport{Completed: map[ChurnAction]int{}, Failures: []string{}},
+		limits: plan.ChurnLimits{TargetSize: size, DownLimit: max(1, int(options.MaxDown*float64(size)))},
+		report: ChurnReport{Completed: map[plan.ChurnAction]int{}, Failures: []string{}},
 	}, nil
 }
 
-// observeNodes returns the observation for the next turns.
-func (c *churner) observeNodes(ctx context.Context) (observation, error) {
+// ObserveNodes returns the observation for the next turns.
+func (c *churner) observeNodes(ctx context.Context) (observe.Observation, error) {
 	c.mutex.Lock()
 	c.joinCount, c.finishedJoinCount = c.joinCount-c.finishedJoinCount, 0
 	failureCount := len(c.report.Failures)
 	c.mutex.Unlock()
 	if failureCount >= maxChurnFailures {
-		return observation{}, fmt.Errorf("stopped early after %d failures", failureCount)
+		return observe.Observation{}, fmt.Errorf("stopped early after %d failures", failureCount)
 	}
-	return c.network.observeNodes(ctx, nil, reportLimits)
+	return c.network.ObserveNodes(ctx, nil, observe.ReportLimits)
 }
 
 // churnTurn is one action, which runs as a command of its own and has reserved its node.
@@ -197,13 +186,13 @@ type churnTurn struct {
 	// ctx is not canceled with the churn, so that no node is left down.
 	ctx        context.Context
 	endCommand func()
-	action     ChurnAction
+	action     plan.ChurnAction
 	names      []string
 }
 
 // beginTurn returns nil if the turn is skipped. backlog is the scheduled time of the turns that were
 // taken on the same observation.
-func (c *churner) beginTurn(ctx context.Context, observed observation, backlog time.Duration) (turn *churnTurn, err error) {
+func (c *churner) beginTurn(ctx context.Context, observed observe.Observation, backlog time.Duration) (turn *churnTurn, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if backlog > maxChurnBacklog {
@@ -211,12 +200,12 @@ func (c *churner) beginTurn(ctx context.Context, observed observation, backlog t
 		return nil, nil
 	}
 	turn = &churnTurn{}
-	if turn.ctx, turn.endCommand, err = c.network.beginCommand(context.WithoutCancel(ctx)); err != nil {
+	if turn.ctx, turn.endCommand, err = c.network.BeginCommand(context.WithoutCancel(ctx)); err != nil {
 		return nil, err
 	}
-	err = c.network.updateCommand(turn.ctx, func(table *reservation.Table, self *reservation.Command) (err error) {
-		observed.Nodes = table.MarkNodes(observed.Nodes, observed.sequence, self)
-		if turn.action, turn.names, err = c.chooseAction(observed.Inventory); turn.action == ChurnDrain {
+	err = c.network.UpdateCommand(turn.ctx, func(table *reservation.Table, self *reservation.Command) (err error) {
+		observed.Nodes = table.MarkNodes(observed.Nodes, observed.Sequence, self)
+		if turn.action, turn.names, err = c.limits.ChooseAction(observed.Inventory, c.joinCount, c.random); turn.action == plan.ChurnDrain {
 			self.Reserve(reservation.Delete, turn.names)
 		} else {
 			self.Reserve(reservation.Stop, turn.names)
@@ -224,66 +213,15 @@ func (c *churner) beginTurn(ctx context.Context, observed observation, backlog t
 		return err
 	})
 	if err != nil {
-		if turn.endCommand(); errors.Is(err, errNoRoom) {
+		if turn.endCommand(); errors.Is(err, plan.ErrNoRoom) {
 			c.report.Skipped, err = c.report.Skipped+1, nil
 		}
 		return nil, err
 	}
-	if turn.action == ChurnJoin {
+	if turn.action == plan.ChurnJoin {
 		c.joinCount++
 	}
 	return turn, nil
-}
-
-// chooseAction draws a node, and an action that the limits and the policy allow.
-func (c *churner) chooseAction(current inventory.Inventory) (ChurnAction, []string, error) {
-	// A node that is still joining is not in the roster yet, so it does not count as down.
-	members := current.Filter(func(status NodeStatus) bool {
-		return status.IsPresent() && !status.Unmanaged && (status.State == inventory.Draining || !status.Owned)
-	})
-	available := filterSlice(members, NodeStatus.IsAvailable)
-	candidates := filterSlice(available, func(status NodeStatus) bool { return status.State == inventory.Active })
-	size := c.joinCount + len(filterSlice(members, func(status NodeStatus) bool {
-		return status.State == inventory.Active && status.Reserved != inventory.IntentDelete
-	}))
-
-	var actions []ChurnAction
-	var names []string
-	if c.joinCount < c.downLimit && size < c.targetSize+c.downLimit && len(available) > 0 {
-		actions = append(actions, ChurnJoin)
-	}
-	if len(candidates) > 0 && len(members)-len(available) < c.downLimit {
-		chosen := candidates[c.random.IntN(len(candidates))]
-		// The size excludes the restarts that CanStop allows only because they are unavoidable.
-		if names = []string{chosen.Name}; len(available) > 2 && current.CanStop(names) == nil {
-			actions = append(actions, ChurnRestart, ChurnCrash)
-			if size >= c.targetSize && canChurnDrain(current, chosen) {
-				actions = append(actions, ChurnDrain)
-			}
-		}
-	}
-	if len(actions) == 0 {
-		return "", nil, errNoRoom
-	}
-	if action := actions[c.random.IntN(len(actions))]; action != ChurnJoin {
-		return action, names, nil
-	}
-	return ChurnJoin, nil, nil
-}
-
-// canChurnDrain allows one copy of the archived history at a time. On a long chain, a successor would
-// otherwise be drained before it had finished.
-func canChurnDrain(current inventory.Inventory, chosen NodeStatus) bool {
-	names := []string{chosen.Name}
-	if current.CanLeave(names) != nil {
-		return false
-	}
-	if !chosen.Archive {
-		return checkHandOver(current, names) == nil
-	}
-	return !slices.ContainsFunc(current.Nodes, func(status NodeStatus) bool {
-		return status.Archive && status.IsPresent() && (status.State == inventory.Draining || status.Reserved != "" || status.Detail == nil || status.HasOpenGaps())
-	})
 }
 
 func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) {
@@ -294,14 +232,14 @@ func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) 
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if turn.action == ChurnJoin {
+	if turn.action == plan.ChurnJoin {
 		c.finishedJoinCount++
 	}
 	description := fmt.Sprint(turn.action, " ", inventory.FormatNames(names))
 	switch {
-	case errors.Is(err, ErrNetworkStopped):
+	case errors.Is(err, spec.ErrNetworkStopped):
 		reportProgress("%s: %v", description, err)
-	case isPolicyRefusal(err) && turn.action != ChurnDrain:
+	case plan.IsPolicyRefusal(err) && turn.action != plan.ChurnDrain:
 		c.report.Skipped++ // Another command has taken the room since the turn began.
 	case isAbandoned:
 		c.report.Abandoned++
@@ -321,36 +259,36 @@ func (c *churner) hasLostHost(ctx context.Context, names []string) bool {
 	if len(names) == 0 {
 		return false
 	}
-	statuses, _ := c.network.collectStatuses(ctx, names, processLimits)
-	return slices.ContainsFunc(statuses, func(status NodeStatus) bool { return status.HostUnreachable })
+	statuses, _ := c.network.CollectStatuses(ctx, names, observe.ProcessLimits)
+	return slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool { return status.HostUnreachable })
 }
 
-func (c *churner) applyAction(ctx context.Context, action ChurnAction, names []string) ([]string, error) {
+func (c *churner) applyAction(ctx context.Context, action plan.ChurnAction, names []string) ([]string, error) {
 	var err error
 	switch action {
-	case ChurnJoin:
-		return c.network.Add(ctx, AddOptions{})
-	case ChurnDrain:
-		if err := c.network.drainReservedNodes(ctx, names); err != nil {
+	case plan.ChurnJoin:
+		return Add(ctx, c.network, AddOptions{})
+	case plan.ChurnDrain:
+		if err := drainReservedNodes(ctx, c.network, names); err != nil {
 			return names, err
 		}
 		if c.beforeDelete != nil {
 			c.beforeDelete(ctx, names)
 		}
-		return names, c.network.deleteDrainedNodes(ctx, names)
-	case ChurnRestart:
-		err = c.network.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
-			_, err := c.network.restartNodes(ctx, host.ActionRequest{Names: names}, nil)
+		return names, deleteDrainedNodes(ctx, c.network, names)
+	case plan.ChurnRestart:
+		err = c.network.RunAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
+			_, err := c.network.RestartNodes(ctx, host.ActionRequest{Names: names}, nil)
 			return err
 		})
-	case ChurnCrash:
-		err = c.network.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
-			_, err := c.network.Fault(ctx, FaultOptions{Action: host.Kill, Selector: Selector{Names: names}, Duration: churnCrashDuration})
+	case plan.ChurnCrash:
+		err = c.network.RunAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
+			_, err := Fault(ctx, c.network, FaultOptions{Action: host.Kill, Selector: plan.Selector{Names: names}, Duration: churnCrashDuration})
 			return err
 		})
 	}
 	if err != nil {
 		return names, err
 	}
-	return names, c.network.waitUntilVoting(ctx, names)
+	return names, c.network.WaitUntilVoting(ctx, names)
 }

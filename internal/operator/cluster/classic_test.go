@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func TestNewNetworkRefusesTheClassicRule(t *testing.T) {
 	t.Parallel()
-	err := newNetwork(t).Create(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10, Parameters: chain.Parameters{Consensus: "classic"}})
-	require.ErrorAs(t, err, new(OptionError))
+	err := Create(t.Context(), newNetwork(t), UpOptions{NodeCount: 3, AccountCount: 10, Parameters: chain.Parameters{Consensus: "classic"}})
+	require.ErrorAs(t, err, new(plan.OptionError))
 	require.ErrorContains(t, err, "can fork")
 }

@@ -14,10 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // backgroundCommand is an operation on its own handle.
@@ -27,9 +31,9 @@ type backgroundCommand struct {
 }
 
 // startOperation runs operate until it has reported progress that contains text.
-func startOperation(t *testing.T, network *Network, text string, operate func(context.Context, *Network) error) backgroundCommand {
+func startOperation(t *testing.T, network *apply.Executor, text string, operate func(context.Context, *apply.Executor) error) backgroundCommand {
 	t.Helper()
-	handle, err := Open(network.directory)
+	handle, err := apply.OpenExecutor(network.GetDirectory())
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	started, hasReported := backgroundCommand{cancel, make(chan error, 1)}, make(chan struct{})
@@ -51,10 +55,10 @@ func startOperation(t *testing.T, network *Network, text string, operate func(co
 }
 
 // startLongFault returns once the fault is in effect. It lasts until it is canceled.
-func startLongFault(t *testing.T, network *Network, action host.Action, names ...string) backgroundCommand {
+func startLongFault(t *testing.T, network *apply.Executor, action host.Action, names ...string) backgroundCommand {
 	t.Helper()
-	return startOperation(t, network, " for 1h", func(ctx context.Context, handle *Network) error {
-		_, err := handle.Fault(ctx, FaultOptions{Action: action, Selector: selectNames(names...), Duration: time.Hour})
+	return startOperation(t, network, " for 1h", func(ctx context.Context, handle *apply.Executor) error {
+		_, err := Fault(ctx, handle, FaultOptions{Action: action, Selector: selectNames(names...), Duration: time.Hour})
 		return err
 	})
 }
@@ -64,13 +68,13 @@ func (c backgroundCommand) interrupt() error {
 	return <-c.result
 }
 
-func applyShortFault(t *testing.T, network *Network, action host.Action, names ...string) {
+func applyShortFault(t *testing.T, network *apply.Executor, action host.Action, names ...string) {
 	t.Helper()
-	_, err := network.Fault(t.Context(), FaultOptions{Action: action, Selector: selectNames(names...), Duration: time.Millisecond})
+	_, err := Fault(t.Context(), network, FaultOptions{Action: action, Selector: selectNames(names...), Duration: time.Millisecond})
 	require.NoError(t, err)
 }
 
-func isRunning(status NodeStatus) bool { return status.PID != 0 && !status.Paused }
+func isRunning(status inventory.NodeStatus) bool { return status.PID != 0 && !status.Paused }
 
 func TestShortFaultEndsNoOtherFault(t *testing.T) {
 	t.Parallel()
@@ -99,8 +103,8 @@ func TestRestartWaitsForAFaultToEnd(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 4})
 	kill := startLongFault(t, network, host.Kill, "n3")
-	restart := startOperation(t, network, "reserved by", func(ctx context.Context, handle *Network) error {
-		_, err := handle.Restart(ctx, RestartOptions{Selector: selectNames("n2", "n3")})
+	restart := startOperation(t, network, "reserved by", func(ctx context.Context, handle *apply.Executor) error {
+		_, err := Restart(ctx, handle, plan.RestartOptions{Selector: selectNames("n2", "n3")})
 		return err
 	})
 	requireNames(t, findNames(t, network, isRunning), nil, "n0", "n1", "n2")
@@ -112,14 +116,14 @@ func TestDownCancelsOtherCommands(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 6})
 	kill := startLongFault(t, network, host.Kill, "n5")
-	churn := startOperation(t, network, " took ", func(ctx context.Context, handle *Network) error {
-		_, err := handle.Churn(ctx, ChurnOptions{Rate: 20, MaxDown: 0.4})
+	churn := startOperation(t, network, " took ", func(ctx context.Context, handle *apply.Executor) error {
+		_, err := Churn(ctx, handle, ChurnOptions{Rate: 20, MaxDown: 0.4})
 		return err
 	})
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	require.NoError(t, err)
-	require.ErrorIs(t, <-kill.result, ErrNetworkStopped)
-	require.ErrorIs(t, <-churn.result, ErrNetworkStopped)
+	require.ErrorIs(t, <-kill.result, spec.ErrNetworkStopped)
+	require.ErrorIs(t, <-churn.result, spec.ErrNetworkStopped)
 	requireNames(t, findNames(t, network, isRunning), nil)
 }
 
@@ -129,7 +133,7 @@ func TestConcurrentResyncsKeepAnArchive(t *testing.T) {
 	var workers sync.WaitGroup
 	for _, name := range []string{"n0", "n1"} {
 		workers.Go(func() {
-			if _, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames(name), Resync: true}); err != nil {
+			if _, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames(name), Resync: true}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -141,13 +145,13 @@ func TestConcurrentResyncsKeepAnArchive(t *testing.T) {
 func TestRestartOfAllKeepsAnArchive(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 6, ArchiveCount: new(2)})
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, BatchSize: 2})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, BatchSize: 2})
 	require.NoError(t, err)
 	requireOneArchiveAtATime(t, network)
 }
 
 // requireOneArchiveAtATime checks that n0 and n1 were both restarted, and were never down together.
-func requireOneArchiveAtATime(t *testing.T, network *Network) {
+func requireOneArchiveAtATime(t *testing.T, network *apply.Executor) {
 	t.Helper()
 	timeline, err := network.GetEventLog().ReadAll()
 	require.NoError(t, err)
@@ -166,16 +170,16 @@ func TestRolloutIncludesTheNodesThatJoinMeanwhile(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 6})
 	addMockRelease(t, network, "v2")
 	pause := startLongFault(t, network, host.Pause, "n5", "n4")
-	rollout := startOperation(t, network, "reserved by", func(ctx context.Context, handle *Network) error {
-		_, err := handle.Restart(ctx, RestartOptions{Selector: Selector{All: true}, Release: "v2", BatchSize: 2})
+	rollout := startOperation(t, network, "reserved by", func(ctx context.Context, handle *apply.Executor) error {
+		_, err := Restart(ctx, handle, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: "v2", BatchSize: 2})
 		return err
 	})
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: host.DefaultRelease})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: host.DefaultRelease})
 	requireErrorText(t, err, "is moving the network to release v2")
-	_, err = network.Add(t.Context(), AddOptions{})
-	isUpgraded := func(status NodeStatus) bool { return status.Release == "v2" }
+	_, err = Add(t.Context(), network, AddOptions{})
+	isUpgraded := func(status inventory.NodeStatus) bool { return status.Release == "v2" }
 	require.Contains(t, findNames(t, network, isUpgraded), "n6", err)
-	_, err = network.Add(t.Context(), AddOptions{Release: host.DefaultRelease})
+	_, err = Add(t.Context(), network, AddOptions{Release: host.DefaultRelease})
 	require.NoError(t, err)
 
 	require.ErrorIs(t, pause.interrupt(), context.Canceled)
@@ -187,16 +191,16 @@ func TestWaitEndsWithoutProgressOnly(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: new(1)})
 	require.NoError(t, os.WriteFile(filepath.Join(getStatuses(t, network)[1].DataDirectory, hosttest.NoBackfillFileName), nil, 0o600))
-	network.progressTimeout = time.Millisecond
-	_, err := network.Drain(t.Context(), selectNames("n0"))
+	network.ProgressTimeout = time.Millisecond
+	_, err := Drain(t.Context(), network, selectNames("n0"))
 	requireErrorText(t, err, "no progress for 1ms")
 
 	remainingBlocks := uint64(4)
-	require.NoError(t, network.waitUntil(t.Context(), "backfill", nil, func([]NodeStatus) ([]NodeStatus, error) {
+	require.NoError(t, network.WaitUntil(t.Context(), "backfill", nil, func([]inventory.NodeStatus) ([]inventory.NodeStatus, error) {
 		if remainingBlocks--; remainingBlocks == 0 {
 			return nil, nil
 		}
-		return []NodeStatus{{Detail: &client.Status{Sync: client.SyncStatus{Phase: "backfill", LagBlocks: remainingBlocks}}}}, nil
+		return []inventory.NodeStatus{{Detail: &client.Status{Sync: client.SyncStatus{Phase: "backfill", LagBlocks: remainingBlocks}}}}, nil
 	}))
 }
 
@@ -206,7 +210,7 @@ func TestEventsNameTheirOrigin(t *testing.T) {
 	network.Origin = events.Origin{User: "ci@build", Command: "churn", Seed: new(uint64(7))}
 	ctx, cancel := context.WithCancel(t.Context())
 	network.ReportProgress = func(string, ...any) { cancel() }
-	_, err := network.Churn(ctx, ChurnOptions{})
+	_, err := Churn(ctx, network, ChurnOptions{})
 	timeline, readErr := network.ReadEvents()
 	require.NoError(t, errors.Join(err, readErr))
 	require.Equal(t, network.Origin, timeline[len(timeline)-1].Origin)
@@ -214,14 +218,14 @@ func TestEventsNameTheirOrigin(t *testing.T) {
 
 func TestStatusNamesMissingHeightsDisagreementsAndFullDisks(t *testing.T) {
 	t.Parallel()
-	buildStatus := func(name, release string, detail client.Status) NodeStatus {
-		status := NodeStatus{Node: Node{Name: name, State: inventory.Active, Archive: true}, Release: release}
+	buildStatus := func(name, release string, detail client.Status) inventory.NodeStatus {
+		status := inventory.NodeStatus{Node: inventory.Node{Name: name, State: inventory.Active, Archive: true}, Release: release}
 		detail.Health, detail.AcceptedHeight, detail.HistoryRanges = client.HealthStalled, 90, inventory.Heights{{First: 1, Last: 9}, {First: 21, Last: 90}}
 		status.SetDetail(&detail)
 		return status
 	}
-	report := Report{}
-	report.addDiagnosis(inventory.Inventory{Nodes: []NodeStatus{
+	report := observe.Report{}
+	report.AddDiagnosis(inventory.Inventory{Nodes: []inventory.NodeStatus{
 		buildStatus("n0", "v1", client.Status{Disagreement: &client.Disagreement{Height: 91, Proposer: "n1", ClaimedResult: "aa", ComputedResult: "bb"}}),
 		buildStatus("n1", "v2", client.Status{DiskFullInSeconds: 3 * 3600}),
 	}})
@@ -236,15 +240,15 @@ func TestOperatorsWithTwoDirectoriesKeepAnArchive(t *testing.T) {
 	t.Parallel()
 	first, second := newNetwork(t), newNetwork(t)
 	address := startAgent(t, first, host.Options{}).address
-	_, err := first.Up(t.Context(), UpOptions{NodeCount: 6, AccountCount: 10, ArchiveCount: new(2), HostAddresses: []string{address}})
-	require.NoError(t, errors.Join(err, second.Attach(t.Context(), first.getPath(OperatorFileName), nil)))
+	_, err := Up(t.Context(), first, UpOptions{NodeCount: 6, AccountCount: 10, ArchiveCount: new(2), HostAddresses: []string{address}})
+	require.NoError(t, errors.Join(err, Attach(t.Context(), second, first.GetPath(spec.OperatorFileName), nil)))
 	checkHistory := func(name string) func(inventory.Inventory) error {
 		return func(current inventory.Inventory) error { return current.CheckHistoryIsCopied([]string{name}) }
 	}
 	nodes := getStatuses(t, first)
 	deleteSecondArchive := func(context.Context) error {
-		return second.runAnnounced(t.Context(), nodes[1:2], checkHistory("n1"), func(context.Context) error { return nil })
+		return second.RunAnnounced(t.Context(), nodes[1:2], checkHistory("n1"), func(context.Context) error { return nil })
 	}
-	require.ErrorIs(t, first.runAnnounced(t.Context(), nodes[:1], checkHistory("n0"), deleteSecondArchive), inventory.ErrHistory)
+	require.ErrorIs(t, first.RunAnnounced(t.Context(), nodes[:1], checkHistory("n0"), deleteSecondArchive), inventory.ErrHistory)
 	require.NoError(t, deleteSecondArchive(t.Context()))
 }

@@ -10,12 +10,17 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
-// checkAgreement returns an OptionError if options contradict the existing network.
-func (n *Network) checkAgreement(ctx context.Context, current *state, options UpOptions) error {
-	genesis, err := n.GetGenesis()
+// CheckAgreement returns an OptionError if options contradict the existing network.
+func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.State, options UpOptions) error {
+	genesis, err := network.GetGenesis()
 	if err != nil {
 		return err
 	}
@@ -26,7 +31,7 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 		}
 	}
 	existing := current.Settings
-	activeCount := len(filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.State == inventory.Active || entry.GenesisID != 0 }))
+	activeCount := len(collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return entry.State == inventory.Active || entry.GenesisID != 0 }))
 	require(slices.Contains([]int{0, len(genesis.Validators), activeCount}, options.NodeCount), "nodes", options.NodeCount, activeCount)
 	require(options.AccountCount == 0 && len(options.Balances) <= genesis.AccountCount || options.GetAccountCount() == genesis.AccountCount,
 		"accounts", options.GetAccountCount(), genesis.AccountCount)
@@ -52,21 +57,21 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 	require(len(options.HistoryStores.URLs) == 0 || reflect.DeepEqual(options.HistoryStores, existing.HistoryStores), "history stores", options.HistoryStores, existing.HistoryStores)
 	intervalMs := convertToMs(options.ReceiveInterval)
 	require(intervalMs == 0 || intervalMs == existing.ReceiveIntervalMs, "receive interval (ms)", intervalMs, existing.ReceiveIntervalMs)
-	omitted := filterSlice(n.groupAllHosts(current).addresses, func(address string) bool { return !slices.Contains(options.HostAddresses, address) })
+	omitted := collections.Filter(network.GroupAllHosts(current).Addresses, func(address string) bool { return !slices.Contains(options.HostAddresses, address) })
 	if len(options.HostAddresses) > 0 && len(current.Hosts) > 0 && len(omitted) > 0 {
-		return newOptionError("the hosts file lacks host %s of the network: list it again, or run 'snownet host remove' on it", inventory.FormatNames(omitted))
+		return plan.NewOptionError("the hosts file lacks host %s of the network: list it again, or run 'snownet host remove' on it", inventory.FormatNames(omitted))
 	}
 	require(len(options.HostAddresses) == 0 || len(current.Hosts) > 0, "hosts", "on other machines", "only this one")
 	if options.Release != "" && options.Release != existing.FirstRelease {
-		statuses, err := n.collectStatuses(ctx, nil, processLimits)
+		statuses, err := network.CollectStatuses(ctx, nil, observe.ProcessLimits)
 		if err != nil {
 			return err
 		}
-		release := findMostCommonRelease(statuses, existing.FirstRelease)
+		release := plan.FindMostCommonRelease(statuses, existing.FirstRelease)
 		require(options.Release == release, "release", options.Release, release)
 	}
 	if options.Balance != nil || options.Balances != nil {
-		accounts, err := n.GetAccounts()
+		accounts, err := network.GetAccounts()
 		if err != nil {
 			return err
 		}
@@ -78,8 +83,8 @@ func (n *Network) checkAgreement(ctx context.Context, current *state, options Up
 		}
 	}
 	if len(contradictions) > 0 {
-		return newOptionError("the options contradict the network in %s: %s. Leave them out, pass another --dir, or run 'snownet down --delete'",
-			n.directory, strings.Join(contradictions, "; "))
+		return plan.NewOptionError("the options contradict the network in %s: %s. Leave them out, pass another --dir, or run 'snownet down --delete'",
+			network.GetDirectory(), strings.Join(contradictions, "; "))
 	}
 	return nil
 }

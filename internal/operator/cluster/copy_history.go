@@ -8,9 +8,13 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
@@ -32,16 +36,16 @@ var (
 var FindIntactHeightTask = newGapTask("find-intact-height", (*history.History).FindIntactHeight)
 
 // readIntactHead is ReadHistoryHeadTask. If that fails, it opens the stopped node's store, which salvages the blocks beside damaged ones.
-func readIntactHead(ctx context.Context, target host.Host, name string, maxHeight uint64) (StoredHead, error) {
-	head, err := ReadHistoryHeadTask.Call(ctx, target, headerRequest{name, maxHeight})
+func readIntactHead(ctx context.Context, target host.Host, name string, maxHeight uint64) (observe.StoredHead, error) {
+	head, err := observe.ReadHistoryHeadTask.Call(ctx, target, observe.HeaderRequest{Name: name, Height: maxHeight})
 	if err == nil {
 		return head, nil
 	}
 	height, err := FindIntactHeightTask.Call(ctx, target, gapRequest[uint64]{name, maxHeight})
 	if err != nil {
-		return StoredHead{}, err
+		return observe.StoredHead{}, err
 	}
-	return ReadHistoryHeadTask.Call(ctx, target, headerRequest{name, height})
+	return observe.ReadHistoryHeadTask.Call(ctx, target, observe.HeaderRequest{Name: name, Height: height})
 }
 
 func newGapTask[Argument, Response any](name string, run func(*history.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
@@ -68,29 +72,29 @@ func CopyHistory(ctx context.Context, sourceHost host.Host, sourceName string, t
 
 // archiveBlocksOfCopies gives an archive node the blocks that only one of copies holds. Such a copy
 // cannot serve them, because the listed node has its name. hasCopied includes failed attempts.
-func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) (hasCopied bool, err error) {
+func archiveBlocksOfCopies(ctx context.Context, network *apply.Executor, copies []observe.NodeCopy) (hasCopied bool, err error) {
 	var current inventory.Inventory
 	var failures []error
 	for _, found := range copies {
 		if current.Nodes == nil {
-			if current, err = n.GetInventory(ctx); err != nil {
+			if current, err = network.GetInventory(ctx); err != nil {
 				return hasCopied, err
 			}
 		}
 		missing := current.ListMissingHeights()
 		var anchors []anchor
-		index := slices.IndexFunc(current.Nodes, func(status NodeStatus) bool {
-			if !status.Archive || !status.IsServing() || isUncontrolled(status) {
+		index := slices.IndexFunc(current.Nodes, func(status inventory.NodeStatus) bool {
+			if !status.Archive || !status.IsServing() || plan.IsUncontrolled(status) {
 				return false
 			}
-			anchors = n.listAnchors(ctx, found, status.Node, missing)
-			return len(anchors) > 0 || n.canFillGap(ctx, found, status, missing)
+			anchors = listAnchors(ctx, network, found, status.Node, missing)
+			return len(anchors) > 0 || canFillGap(ctx, network, found, status, missing)
 		})
 		if index < 0 {
 			continue
 		}
-		if err := n.fillArchive(ctx, found, current.Nodes[index].Node, missing, anchors); err != nil {
-			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.address, err))
+		if err := fillArchive(ctx, network, found, current.Nodes[index].Node, missing, anchors); err != nil {
+			failures = append(failures, fmt.Errorf("the copy of %s on host %s holds blocks that no node serves, and the next 'snownet up' copies them: %w", found.Name, found.Address, err))
 		}
 		current.Nodes, hasCopied = nil, true
 	}
@@ -98,11 +102,11 @@ func (n *Network) archiveBlocksOfCopies(ctx context.Context, copies []nodeCopy) 
 }
 
 // canFillGap reports whether source holds the highest block of a gap of archive that overlaps missing.
-func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeStatus, missing inventory.Heights) bool {
-	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+func canFillGap(ctx context.Context, network *apply.Executor, source observe.NodeCopy, archive inventory.NodeStatus, missing inventory.Heights) bool {
+	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout)
 	defer cancel()
-	sourceHost, sourceErr := n.ConnectHost(source.address)
-	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	sourceHost, sourceErr := network.ConnectHost(source.Address)
+	archiveHost, archiveErr := network.ConnectHost(archive.Host)
 	firstHeight := uint64(1)
 	return sourceErr == nil && archiveErr == nil && slices.ContainsFunc(archive.ListHeldHeights(), func(held client.HeightRange) bool {
 		isMissing := slices.ContainsFunc(missing, func(heights client.HeightRange) bool {
@@ -112,14 +116,14 @@ func (n *Network) canFillGap(ctx context.Context, source nodeCopy, archive NodeS
 			return false
 		}
 		head, headErr := readIntactHead(ctx, sourceHost, source.Name, held.First-1)
-		child, childErr := ReadHeaderTask.Call(ctx, archiveHost, headerRequest{archive.Name, held.First})
+		child, childErr := observe.ReadHeaderTask.Call(ctx, archiveHost, observe.HeaderRequest{Name: archive.Name, Height: held.First})
 		return headErr == nil && childErr == nil && head.ID == child.Parent
 	})
 }
 
 // fillArchive stops archive if the network can spare it, calls copyMissingBlocks, and starts it again.
-func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, anchors []anchor) error {
-	sourceHost, sourceErr := n.ConnectHost(source.address)
+func fillArchive(ctx context.Context, network *apply.Executor, source observe.NodeCopy, archive inventory.Node, missing inventory.Heights, anchors []anchor) error {
+	sourceHost, sourceErr := network.ConnectHost(source.Address)
 	if sourceErr != nil {
 		return sourceErr
 	}
@@ -127,9 +131,9 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 	if _, err := ReadGapTask.Call(ctx, sourceHost, gapRequest[interval.Range]{Name: source.Name}); err != nil {
 		return err
 	}
-	names, err := n.reserveNodes(ctx, reservation.Stop, func(current inventory.Inventory) ([]string, error) {
+	names, err := network.ReserveNodes(ctx, reservation.Stop, func(current inventory.Inventory) ([]string, error) {
 		names := []string{archive.Name}
-		if err := checkUnreserved(current.Filter(func(status NodeStatus) bool { return status.Name == archive.Name })); err != nil {
+		if err := plan.CheckUnreserved(current.Filter(func(status inventory.NodeStatus) bool { return status.Name == archive.Name })); err != nil {
 			return nil, err
 		}
 		return names, current.CanStop(names)
@@ -137,31 +141,31 @@ func (n *Network) fillArchive(ctx context.Context, source nodeCopy, archive Node
 	if err != nil {
 		return err
 	}
-	defer n.releaseNodes(ctx, names, reservation.Stop)
-	n.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.address)
-	err = n.runAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
-		_, err := n.applyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
-		copyCtx, endWatch := n.watchForDown(ctx, names)
+	defer network.ReleaseNodes(ctx, names, reservation.Stop)
+	network.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.Address)
+	err = network.RunAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
+		_, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
+		copyCtx, endWatch := network.WatchForDown(ctx, names)
 		defer endWatch()
 		if err == nil {
-			err = n.copyMissingBlocks(copyCtx, source, archive, missing, anchors)
+			err = copyMissingBlocks(copyCtx, network, source, archive, missing, anchors)
 		}
-		if cause := context.Cause(copyCtx); errors.Is(cause, ErrNetworkStopped) {
+		if cause := context.Cause(copyCtx); errors.Is(cause, spec.ErrNetworkStopped) {
 			return cause
 		}
-		_, startErr := n.applyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Start, Names: names})
+		_, startErr := network.ApplyAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.Start, Names: names})
 		return errors.Join(err, startErr)
 	})
 	if err != nil {
 		return err
 	}
-	return n.waitUntilVoting(ctx, names)
+	return network.WaitUntilVoting(ctx, names)
 }
 
 // copyMissingBlocks calls copyAnchors and CopyHistory for the stopped archive, and again below each block that source lacks.
-func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights, anchors []anchor) error {
-	sourceHost, sourceErr := n.ConnectHost(source.address)
-	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+func copyMissingBlocks(ctx context.Context, network *apply.Executor, source observe.NodeCopy, archive inventory.Node, missing inventory.Heights, anchors []anchor) error {
+	sourceHost, sourceErr := network.ConnectHost(source.Address)
+	archiveHost, archiveErr := network.ConnectHost(archive.Host)
 	if err := errors.Join(sourceErr, archiveErr); err != nil {
 		return err
 	}
@@ -177,7 +181,7 @@ func (n *Network) copyMissingBlocks(ctx context.Context, source nodeCopy, archiv
 			return err
 		}
 		held := inventory.AllHeights().Subtract(inventory.FromIntervals(gaps))
-		nextAnchors := n.listAnchors(ctx, source, archive, missing.Subtract(held))
+		nextAnchors := listAnchors(ctx, network, source, archive, missing.Subtract(held))
 		if len(nextAnchors) == 0 || slices.EqualFunc(nextAnchors, anchors, func(a, b anchor) bool { return a.ID == b.ID }) {
 			return context.Cause(ctx)
 		}

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -44,7 +45,7 @@ func TestUpArchivesTheBlocksThatOnlyASupersededCopyHolds(t *testing.T) {
 			network := newNetwork(t)
 			repaired, other, spare := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 			for _, hosting := range []*testAgent{repaired, spare} {
-				hosting.extraTasks = []host.AnyTask{ReadHistoryHeadTask, ReadHeaderTask, ReadGapTask, FillGapTask}
+				hosting.extraTasks = []host.AnyTask{observe.ReadHistoryHeadTask, observe.ReadHeaderTask, ReadGapTask, FillGapTask}
 			}
 			startOnAgents(t, network, 2, repaired, other)
 			applyFault(t, network, host.Kill, "n0")

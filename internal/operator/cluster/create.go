@@ -11,9 +11,13 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/wal"
 )
@@ -23,172 +27,174 @@ const creationLockName = "creation.lock"
 
 // Create makes the network's genesis and the files of its nodes, without starting them. On an
 // existing network it checks that options agree with it, and finishes an interrupted creation.
-func (n *Network) Create(ctx context.Context, options UpOptions) error {
-	_, err := n.ensureNetwork(ctx, options, func() error { return nil })
+func Create(ctx context.Context, network *apply.Executor, options UpOptions) error {
+	_, err := ensureNetwork(ctx, network, options, func() error { return nil })
 	return err
 }
 
 // ensureNetwork is Create. It also returns the error of each host that could not create its lost nodes again.
-// It calls registerCommand before each long step, and at least once while the network exists.
-func (n *Network) ensureNetwork(ctx context.Context, options UpOptions, registerCommand func() error) (hostFailures map[string]error, err error) {
+// It calls RegisterCommand before each long step, and at least once while the network exists.
+func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptions, registerCommand func() error) (hostFailures map[string]error, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	if err := n.restoreLostState(ctx); err != nil {
+	if err := restoreLostState(ctx, network); err != nil {
 		return nil, err
 	}
-	if !statefile.Exists(n.getPath(stateFileName)) {
+	if !statefile.Exists(network.GetPath(spec.StateFileName)) {
 		if err := options.ValidateForCreation(); err != nil {
 			return nil, err
 		}
 	} else if err := registerCommand(); err != nil {
 		return nil, err
 	}
-	err = n.runCreationLocked(ctx, func() error {
-		if err := registerCommand(); err != nil && !errors.Is(err, ErrNoNetwork) {
+	err = runCreationLocked(ctx, network, func() error {
+		if err := registerCommand(); err != nil && !errors.Is(err, spec.ErrNoNetwork) {
 			return err
 		}
-		err := n.moveHosts(ctx, options.HostAddresses)
-		if errors.Is(err, ErrNoNetwork) {
-			return n.createNetwork(ctx, options, registerCommand)
+		err := moveHosts(ctx, network, options.HostAddresses)
+		if errors.Is(err, spec.ErrNoNetwork) {
+			return createNetwork(ctx, network, options, registerCommand)
 		} else if err != nil {
 			return err
 		}
-		current, err := n.readState()
+		current, err := network.ReadState()
 		if err != nil {
 			return err
 		}
-		if err := n.continueRestoration(options.Origin); err != nil {
+		if err := network.ContinueRestoration(options.Origin); err != nil {
 			return err
 		}
-		if err := n.checkAgreement(ctx, current, options); err != nil {
+		if err := checkAgreement(ctx, network, current, options); err != nil {
 			return err
 		}
-		if err := n.addHosts(ctx, options.HostAddresses); err != nil {
+		if err := addHosts(ctx, network, options.HostAddresses); err != nil {
 			return err
 		}
-		if err := n.adoptDisks(ctx, options.AdoptedNames); err != nil {
+		if err := adoptDisks(ctx, network, options.AdoptedNames); err != nil {
 			return err
 		}
-		if hostFailures, err = n.replaceMissingNodes(ctx, options.ToRelease); err != nil {
+		if hostFailures, err = replaceMissingNodes(ctx, network, options.ToRelease); err != nil {
 			return err
 		}
-		return n.resumeCreation(ctx)
+		return resumeCreation(ctx, network)
 	})
 	return hostFailures, err
 }
 
-func (n *Network) runCreationLocked(ctx context.Context, run func() error) error {
-	if err := n.Environment.Files.MakeDirectory(n.directory); err != nil {
+func runCreationLocked(ctx context.Context, network *apply.Executor, run func() error) error {
+	if err := network.Environment.Files.MakeDirectory(network.GetDirectory()); err != nil {
 		return err
 	}
-	return statefile.RunLocked(ctx, n.Environment.Files, n.getPath(creationLockName), run)
+	return statefile.RunLocked(ctx, network.Environment.Files, network.GetPath(creationLockName), run)
 }
 
 // createNetwork commits the network by writing its state. Until then, a second attempt starts afresh.
-func (n *Network) createNetwork(ctx context.Context, options UpOptions, registerCommand func() error) error {
-	if n.local.HasNodes() {
-		return fmt.Errorf("%s holds nodes but no %s, like an agent's directory: pass another --dir", n.directory, stateFileName)
+func createNetwork(ctx context.Context, network *apply.Executor, options UpOptions, registerCommand func() error) error {
+	if network.Local.HasNodes() {
+		return fmt.Errorf("%s holds nodes but no %s, like an agent's directory: pass another --dir", network.GetDirectory(), spec.StateFileName)
 	}
-	if paths := n.listForeignFiles(options); len(paths) > 0 {
-		return newOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
+	if paths := listForeignFiles(network, options); len(paths) > 0 {
+		return plan.NewOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
 	}
-	current := &state{Version: stateVersion, Settings: settings{
+	current := &spec.State{Version: spec.StateVersion, Settings: spec.Settings{
 		HistoryStores:  options.HistoryStores,
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
 	current.Settings.ClientAccounts = options.ClientAccounts
 	if options.Origin != nil {
-		options.Origin.adoptSettings(&current.Settings)
+		options.Origin.AdoptSettings(&current.Settings)
 	}
-	current.appendHosts(options.HostAddresses)
+	current.AppendHosts(options.HostAddresses)
 	for index := range options.GetSiteCount() {
-		current.Settings.Sites = append(current.Settings.Sites, formatSiteName(index))
+		current.Settings.Sites = append(current.Settings.Sites, spec.FormatSiteName(index))
 	}
 	current.Settings.SiteRoundTripsMs = options.expandRoundTripsMs(len(current.Settings.Sites))
-	if err := n.prepareDirectory(options); err != nil {
+	if err := prepareDirectory(network, options); err != nil {
 		return err
 	}
-	locations, failures := n.surveyHosts(ctx, current, current.Settings.FirstRelease)
+	locations, failures := surveyHosts(ctx, network, current, current.Settings.FirstRelease)
 	if len(locations) == 0 {
 		return newPlacementError("", failures)
 	}
-	n.reportHostFailures(failures)
-	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), current.placeGenesisNodes(locations, options)); err != nil {
+	network.ReportHostFailures(failures)
+	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), placeGenesisNodes(current, locations, options)); err != nil {
 		return err
-	} else if err := current.checkMemory(locations, options.GetAccountCount(), len(current.Nodes)); err != nil {
-		return err
-	}
-	n.ReportProgress("creating %s in %s, and %d accounts", FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
-	if err := n.writeGenesis(current, options); err != nil {
+	} else if err := checkMemory(current, locations, options.GetAccountCount(), len(current.Nodes)); err != nil {
 		return err
 	}
-	names := mapSlice(current.Nodes, func(entry nodeEntry) string { return entry.Name })
-	if err := n.writeOperatorFile(options.HostAddresses); err != nil {
+	network.ReportProgress("creating %s in %s, and %d accounts", inventory.FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())
+	if err := writeGenesis(network, current, options); err != nil {
 		return err
 	}
-	if err := statefile.WriteJSONReserved(n.Environment.Files, n.getPath(stateFileName), current); err != nil {
+	names := collections.Map(current.Nodes, func(entry spec.NodeEntry) string { return entry.Name })
+	if err := network.WriteOperatorFile(options.HostAddresses); err != nil {
 		return err
 	}
-	return errors.Join(registerCommand(), n.RecordEvent(events.Event{Action: events.Create, Nodes: names}), n.provisionNodes(ctx, names, locations, provisioning{}))
+	if err := statefile.WriteJSONReserved(network.Environment.Files, network.GetPath(spec.StateFileName), current); err != nil {
+		return err
+	}
+	return errors.Join(registerCommand(), network.RecordEvent(events.Event{Action: events.Create, Nodes: names}), provisionNodes(ctx, network, names, locations, provisioning{}))
 }
 
 // listForeignFiles returns the user's files that have the name of one of a new network's. An interrupted
 // creation leaves such files too, but only after the account seed.
-func (n *Network) listForeignFiles(options UpOptions) []string {
-	paths := n.local.ListForeignFiles(len(options.HostAddresses) == 0)
-	if statefile.Exists(n.getPath(accountSeedFileName)) {
+func listForeignFiles(network *apply.Executor, options UpOptions) []string {
+	paths := network.Local.ListForeignFiles(len(options.HostAddresses) == 0)
+	if statefile.Exists(network.GetPath(spec.AccountSeedFileName)) {
 		return paths
 	}
-	return appendAllUnique(paths, filterSlice([]string{
-		n.getPath(OperatorFileName), n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), n.getPath(host.GenesisDirectoryName, chain.AccountsFileName),
+	return collections.AppendAllUnique(paths, collections.Filter([]string{
+		network.GetPath(spec.OperatorFileName), network.GetPath(host.GenesisDirectoryName, chain.GenesisFileName), network.GetPath(host.GenesisDirectoryName, chain.AccountsFileName),
 	}, statefile.Exists))
 }
 
 // prepareDirectory writes the secrets and the first release of a one-machine network. Agents must
 // already have the credential, so a network on hosts needs Init first.
-func (n *Network) prepareDirectory(options UpOptions) error {
+func prepareDirectory(network *apply.Executor, options UpOptions) error {
 	if len(options.HostAddresses) > 0 {
-		if !statefile.Exists(n.getPath(CredentialFileName)) {
-			return fmt.Errorf("%s is missing: run 'snownet init', and start the agents with that file", n.getPath(CredentialFileName))
+		if !statefile.Exists(network.GetPath(spec.CredentialFileName)) {
+			return fmt.Errorf("%s is missing: run 'snownet init', and start the agents with that file", network.GetPath(spec.CredentialFileName))
 		}
-		return n.Init()
+		return network.Init()
 	}
-	releases, err := n.local.ListReleases()
+	releases, err := network.Local.ListReleases()
 	if err != nil {
 		return err
 	}
-	executable, err := n.Environment.GetExecutable()
+	executable, err := network.Environment.GetExecutable()
 	if err != nil {
 		return err
 	}
 	// The binary is copied, because the original may be rebuilt or, under `go run`, deleted.
 	// A file that was not added to this directory may be a deleted network's, and is refused unless it is this binary.
-	isForeign := func(release host.Release) bool { return release.Name == options.Release && !n.local.WasAdded(release) }
-	if options.Release == "" || !slices.ContainsFunc(releases, n.local.WasAdded) || slices.ContainsFunc(releases, isForeign) {
+	isForeign := func(release host.Release) bool {
+		return release.Name == options.Release && !network.Local.WasAdded(release)
+	}
+	if options.Release == "" || !slices.ContainsFunc(releases, network.Local.WasAdded) || slices.ContainsFunc(releases, isForeign) {
 		if options.Release != "" {
-			n.ReportProgress("no release was added to %s, so release %q is this binary", n.directory, options.Release)
+			network.ReportProgress("no release was added to %s, so release %q is this binary", network.GetDirectory(), options.Release)
 		}
-		if err := n.local.AddRelease(cmp.Or(options.Release, host.DefaultRelease), cmp.Or(options.Executable, executable)); err != nil {
+		if err := network.Local.AddRelease(cmp.Or(options.Release, host.DefaultRelease), cmp.Or(options.Executable, executable)); err != nil {
 			return err
 		}
 	}
-	return n.Init()
+	return network.Init()
 }
 
-func (s *state) placeGenesisNodes(locations []location, options UpOptions) error {
+func placeGenesisNodes(s *spec.State, locations []location, options UpOptions) error {
 	s.Settings.Sites = nil
 	for _, candidate := range locations {
-		s.Settings.Sites = appendUnique(s.Settings.Sites, candidate.site)
+		s.Settings.Sites = collections.AppendUnique(s.Settings.Sites, candidate.site)
 	}
 	if options.SiteCount != 0 && options.SiteCount != len(s.Settings.Sites) {
-		return newOptionError("site count %d contradicts the usable hosts, which are in %s", options.SiteCount, inventory.FormatNames(s.Settings.Sites))
+		return plan.NewOptionError("site count %d contradicts the usable hosts, which are in %s", options.SiteCount, inventory.FormatNames(s.Settings.Sites))
 	}
 	placer := newPlacer(locations, nil)
 	for range cmp.Or(options.NodeCount, DefaultNodeCount) {
 		chosen, _ := placer.placeNode("")
-		s.appendNode(nodeEntry{
-			Node:      Node{Site: chosen.site, Host: chosen.host},
+		s.AppendNode(spec.NodeEntry{
+			Node:      inventory.Node{Site: chosen.site, Host: chosen.host},
 			GenesisID: wal.NewValidatorID(), FirstRelease: s.Settings.FirstRelease,
 		})
 	}
@@ -200,14 +206,14 @@ func (s *state) placeGenesisNodes(locations []location, options UpOptions) error
 	return nil
 }
 
-func (n *Network) writeGenesis(current *state, options UpOptions) error {
-	validators := mapSlice(current.Nodes, func(entry nodeEntry) chain.Validator {
+func writeGenesis(network *apply.Executor, current *spec.State, options UpOptions) error {
+	validators := collections.Map(current.Nodes, func(entry spec.NodeEntry) chain.Validator {
 		return chain.Validator{ID: entry.GenesisID, Name: entry.Name, Site: entry.Site}
 	})
 	if options.Origin != nil {
-		return n.writeOriginGenesis(current, options.Origin, validators)
+		return network.WriteOriginGenesis(current, options.Origin, validators)
 	}
-	seed, err := n.GetAccountSeed()
+	seed, err := network.GetAccountSeed()
 	if err != nil {
 		return err
 	}
@@ -217,35 +223,20 @@ func (n *Network) writeGenesis(current *state, options UpOptions) error {
 		return err
 	}
 	// A restore may have been interrupted before it created its network.
-	return errors.Join(n.EndRestoration(), n.writeGenesisFiles(current, genesis, accounts))
-}
-
-func (n *Network) writeGenesisFiles(current *state, genesis *chain.Genesis, accounts chain.Accounts) error {
-	current.GenesisHash = genesis.Hash
-	return errors.Join(
-		statefile.Write(n.Environment.Files, n.getPath(host.GenesisDirectoryName, chain.AccountsFileName), accounts),
-		statefile.Write(n.Environment.Files, n.getPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
+	return errors.Join(network.EndRestoration(), network.WriteGenesisFiles(current, genesis, accounts))
 }
 
 // resumeCreation provisions the genesis validators that an interrupted Create left without files.
-func (n *Network) resumeCreation(ctx context.Context) error {
-	current, err := n.readState()
+func resumeCreation(ctx context.Context, network *apply.Executor) error {
+	current, err := network.ReadState()
 	if err != nil {
 		return err
 	}
-	unfinished := filterSlice(current.Nodes, func(entry nodeEntry) bool { return entry.GenesisID != 0 })
+	unfinished := collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return entry.GenesisID != 0 })
 	if len(unfinished) == 0 {
 		return nil
 	}
-	locations, failures := n.surveyHosts(ctx, current, current.Settings.FirstRelease)
-	n.reportHostFailures(failures)
-	return n.provisionNodes(ctx, mapSlice(unfinished, func(entry nodeEntry) string { return entry.Name }), locations, provisioning{})
-}
-
-func (s *state) appendHosts(addresses []string) {
-	for _, address := range addresses {
-		if !slices.ContainsFunc(s.Hosts, func(record inventory.HostRecord) bool { return record.Address == address }) {
-			s.Hosts = append(s.Hosts, inventory.HostRecord{Address: address})
-		}
-	}
+	locations, failures := surveyHosts(ctx, network, current, current.Settings.FirstRelease)
+	network.ReportHostFailures(failures)
+	return provisionNodes(ctx, network, collections.Map(unfinished, func(entry spec.NodeEntry) string { return entry.Name }), locations, provisioning{})
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,9 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bytes"
-
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -22,7 +22,7 @@ func TestUpArchivesEveryIntactBlockOfADamagedDrainedDisk(t *testing.T) {
 			network, statuses := createGapAboveDrainedArchive(t)
 			var encodings [][]byte
 			require.NoError(t, store.Use(statuses[0].DataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
-				encodings = mapSlice(damagedHeights, func(height uint64) []byte {
+				encodings = collections.Map(damagedHeights, func(height uint64) []byte {
 					block, err := opened.History.ReadBlock(height)
 					require.NoError(t, err)
 					return block.Bytes()

@@ -14,24 +14,27 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestChurnOffersALogBeforeItDeletesTheNode(t *testing.T) {
 	t.Parallel()
 	network, lineCount := startNetwork(t, UpOptions{NodeCount: 5}), 0
-	ctx, endCommand, err := network.beginCommand(t.Context())
+	ctx, endCommand, err := network.BeginCommand(t.Context())
 	require.NoError(t, err)
 	defer endCommand()
 	c := &churner{network: network, beforeDelete: func(ctx context.Context, names []string) {
-		require.NoError(t, network.ReadLogs(ctx, LogOptions{Selector: Selector{Names: names}, LineCount: 1}, func(string, string) error {
+		require.NoError(t, network.ReadLogs(ctx, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: 1}, func(string, string) error {
 			lineCount++
 			return nil
 		}))
 	}}
-	_, err = c.applyAction(ctx, ChurnDrain, []string{"n4"})
+	_, err = c.applyAction(ctx, plan.ChurnDrain, []string{"n4"})
 	require.NoError(t, err)
 	require.Positive(t, lineCount)
-	require.NoDirExists(t, network.getPath("nodes", "n4"))
+	require.NoDirExists(t, network.GetPath("nodes", "n4"))
 }
 
 func TestEvictedUnmanagedNodeIsListedWhileItIsDiverged(t *testing.T) {
@@ -45,18 +48,18 @@ func TestEvictedUnmanagedNodeIsListedWhileItIsDiverged(t *testing.T) {
 		assert.NoError(t, json.NewEncoder(writer).Encode(client.Status{Name: "extra", GenesisHash: genesis.Hash.String(), Health: health.Load().(string)}))
 	}))
 	defer server.Close()
-	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-		current.UnmanagedNodes = []Node{{Name: "extra", APIURL: server.URL, State: inventory.Active, Unmanaged: true}}
+	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
+		current.UnmanagedNodes = []inventory.Node{{Name: "extra", APIURL: server.URL, State: inventory.Active, Unmanaged: true}}
 		return nil
 	}))
-	discoverNodes := func(reportedHealth string) []NodeStatus {
+	discoverNodes := func(reportedHealth string) []inventory.NodeStatus {
 		health.Store(reportedHealth)
-		current, err := network.readState()
+		current, err := network.ReadState()
 		require.NoError(t, err)
-		search := &discovery{network: network, current: current, timeout: hosttest.WaitTimeout}
-		require.True(t, search.readRoster(t.Context(), server.URL))
-		network.recordUnmanagedNodes(t.Context(), current, search.found, search.isMember)
-		return search.found
+		search := &observe.Discovery{Network: network.Observer, Current: current, Timeout: hosttest.WaitTimeout}
+		require.True(t, search.ReadRoster(t.Context(), server.URL))
+		network.RecordUnmanagedNodes(t.Context(), current, search.Found, search.IsMember)
+		return search.Found
 	}
 
 	for range 2 {

@@ -12,6 +12,10 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -19,11 +23,11 @@ import (
 func TestRollbackLogsTheDisagreementOnce(t *testing.T) {
 	t.Parallel()
 	network := startHaltingNetwork(t, true, "candidate")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: host.DefaultRelease})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: host.DefaultRelease})
 	require.NoError(t, err)
 	timeline, err := network.ReadEvents()
 	require.NoError(t, err)
-	logged := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Disagree })
+	logged := collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Disagree })
 	require.Len(t, logged, 1)
 	require.Positive(t, logged[0].Heights[logged[0].Nodes[0]])
 }
@@ -31,17 +35,17 @@ func TestRollbackLogsTheDisagreementOnce(t *testing.T) {
 func TestRollbackLogsADisagreementThatNoNodeReportsYet(t *testing.T) {
 	t.Parallel()
 	network := startHaltingNetwork(t, false)
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true, BatchSize: 2})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true, BatchSize: 2})
 	require.NoError(t, err)
 	proposals := []client.InvalidProposal{{Proposer: "n0", Height: 101, TimeUnixMs: time.Now().UnixMilli()}}
-	for _, status := range filterSlice(getStatuses(t, network), runsCandidate) {
+	for _, status := range collections.Filter(getStatuses(t, network), runsCandidate) {
 		require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(status.DataDirectory, hosttest.InvalidProposalsFileName), proposals))
 	}
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: host.DefaultRelease, Force: true, BatchSize: 2})
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2"), Release: host.DefaultRelease, Force: true, BatchSize: 2})
 	require.NoError(t, err)
 	timeline, err := network.ReadEvents()
 	require.NoError(t, err)
-	logged := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Disagree })
+	logged := collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Disagree })
 	require.Len(t, logged, 1)
 	require.Equal(t, map[string]uint64{"n1": 101, "n2": 101}, logged[0].Heights)
 }
@@ -57,7 +61,7 @@ func TestInvalidProposalIsDisputedOnlyIfEachSideExceedsAFifth(t *testing.T) {
 		"decided height":     {2, 0, client.InvalidProposal{Height: 7, TimeUnixMs: 2000}},
 		"an earlier process": {2, 0, client.InvalidProposal{Height: 8, TimeUnixMs: 500}},
 	} {
-		statuses := make([]NodeStatus, 5)
+		statuses := make([]inventory.NodeStatus, 5)
 		for index := range statuses {
 			statuses[index].Name = fmt.Sprint("n", index)
 			statuses[index].SetDetail(&client.Status{Health: client.HealthServing, Member: true, RosterSize: 5, AcceptedHeight: 7, StartedAtUnixMs: 1000})
@@ -65,6 +69,6 @@ func TestInvalidProposalIsDisputedOnlyIfEachSideExceedsAFifth(t *testing.T) {
 				statuses[index].Detail.InvalidProposals = []client.InvalidProposal{test.proposal}
 			}
 		}
-		require.Len(t, findDisputedHeights(statuses), test.expectedCount, name)
+		require.Len(t, observe.FindDisputedHeights(statuses), test.expectedCount, name)
 	}
 }

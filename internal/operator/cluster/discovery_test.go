@@ -15,6 +15,9 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -22,14 +25,14 @@ import (
 func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 	t.Parallel()
 	network := newSimulatedFleet(t, 0)
-	current, stateErr := network.readState()
-	credential, err := p2p.ReadCredential(network.getPath(CredentialFileName))
+	current, stateErr := network.ReadState()
+	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
 	require.NoError(t, errors.Join(stateErr, err))
 	var reports []host.NodeStatus
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var arguments host.StatusRequest
 		_ = json.NewDecoder(request.Body).Decode(&arguments)
-		_ = json.NewEncoder(writer).Encode(mapSlice(reports, func(report host.NodeStatus) host.NodeStatus {
+		_ = json.NewEncoder(writer).Encode(collections.Map(reports, func(report host.NodeStatus) host.NodeStatus {
 			if arguments.ProbeTimeoutMs == 0 {
 				report.Detail = nil
 			}
@@ -37,7 +40,7 @@ func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 		}))
 	}))
 	t.Cleanup(server.Close)
-	current.appendHosts([]string{server.Listener.Addr().String()})
+	current.AppendHosts([]string{server.Listener.Addr().String()})
 	for index, health := range []string{client.HealthDiverged, client.HealthStalled, client.HealthStalled, client.HealthStalled, client.HealthServing} {
 		status := client.Status{Name: fmt.Sprint("n", index), GenesisHash: current.GenesisHash.String(), Health: health, AcceptedHeight: uint64(100 - index), RosterSize: 10 - index}
 		documents := map[string]any{"/v1/status": status, "/v1/roster": client.Roster{GenesisHash: status.GenesisHash, Members: []client.Member{{Name: health}}}}
@@ -46,17 +49,17 @@ func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 		}))
 		t.Cleanup(api.Close)
 		reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: status.Name, APIURL: api.URL}, PID: 1, Detail: &status})
-		current.Nodes = append(current.Nodes, nodeEntry{Node: Node{Name: status.Name, Host: current.Hosts[0].Address, State: inventory.Active}})
+		current.Nodes = append(current.Nodes, spec.NodeEntry{Node: inventory.Node{Name: status.Name, Host: current.Hosts[0].Address, State: inventory.Active}})
 	}
 	server.TLS = credential.ServerTLSConfig()
 	server.StartTLS()
-	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), current))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath(spec.StateFileName), current))
 
-	var observed observation
+	var observed observe.Observation
 	for _, probeTimeout := range []time.Duration{0, time.Minute} {
-		observed, err = network.observeNodes(t.Context(), nil, statusLimits{probeTimeout: probeTimeout, hostTimeout: time.Minute, discoveryTimeout: time.Minute})
+		observed, err = network.ObserveNodes(t.Context(), nil, observe.StatusLimits{ProbeTimeout: probeTimeout, HostTimeout: time.Minute, DiscoveryTimeout: time.Minute})
 		require.NoError(t, err)
-		require.Equal(t, map[string]bool{client.HealthServing: true}, observed.isMember)
+		require.Equal(t, map[string]bool{client.HealthServing: true}, observed.IsMember)
 	}
 	height, rosterSize := observed.GetHead()
 	require.EqualValues(t, 96, height)

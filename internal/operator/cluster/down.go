@@ -8,10 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -32,94 +36,94 @@ const cancellationTimeout = 5 * time.Second
 
 // Down cancels every other command, stops every node and ends all partitions. It returns the nodes
 // that were running, and an error that names each host which may still run some.
-func (n *Network) Down(ctx context.Context, options DownOptions) ([]string, error) {
-	if err := n.restoreLostState(ctx); err != nil {
+func Down(ctx context.Context, network *apply.Executor, options DownOptions) ([]string, error) {
+	if err := restoreLostState(ctx, network); err != nil {
 		return nil, err
 	}
-	commandCtx, endCommand, err := n.registerCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+	commandCtx, endCommand, err := network.RegisterCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 		self.StopsNetwork = true
 		for _, other := range table.Commands {
-			if !other.StopsNetwork && ctx.Value(commandKey{}) != other.ID {
+			if !other.StopsNetwork && ctx.Value(spec.CommandKey{}) != other.ID {
 				other.CanceledBy = self.Description
 			}
 		}
 		return nil
 	})
 	if statefile.IsDiskFull(err) {
-		n.ReportProgress("other commands cannot be canceled: %v", err)
+		network.ReportProgress("other commands cannot be canceled: %v", err)
 	} else if err != nil {
 		return nil, err
 	} else {
 		defer endCommand()
 	}
-	if err := n.waitForCanceledCommands(commandCtx); err != nil {
+	if err := waitForCanceledCommands(commandCtx, network); err != nil {
 		return nil, err
 	}
-	limits := statusLimits{hostTimeout: processLimits.hostTimeout, discoveryTimeout: reportLimits.discoveryTimeout, recordsStop: true}
-	observed, err := n.queryNodes(ctx, nil, limits)
-	if observed.hasMovedHosts {
-		if err := n.runCreationLocked(ctx, func() error { return n.moveHosts(ctx, nil) }); err != nil {
-			n.ReportProgress("record the hosts' new addresses: %v", err)
+	limits := observe.StatusLimits{HostTimeout: observe.ProcessLimits.HostTimeout, DiscoveryTimeout: observe.ReportLimits.DiscoveryTimeout, RecordsStop: true}
+	observed, err := network.QueryNodes(ctx, nil, limits)
+	if observed.HasMovedHosts {
+		if err := runCreationLocked(ctx, network, func() error { return moveHosts(ctx, network, nil) }); err != nil {
+			network.ReportProgress("record the hosts' new addresses: %v", err)
 		}
-		observed, err = n.queryNodes(ctx, nil, limits)
+		observed, err = network.QueryNodes(ctx, nil, limits)
 	}
 	if err != nil {
 		return nil, err
 	}
 	// Only running nodes show which copy of a node is the current one.
-	moved, err := n.selectNodeCopies(ctx, observed)
+	moved, err := selectNodeCopies(ctx, network, observed)
 	if err != nil {
-		n.ReportProgress("record which copies of the nodes serve: %v", err)
+		network.ReportProgress("record which copies of the nodes serve: %v", err)
 	}
 	if len(moved) > 0 {
-		if observed, err = n.queryNodes(ctx, nil, limits); err != nil {
+		if observed, err = network.QueryNodes(ctx, nil, limits); err != nil {
 			return nil, err
 		}
 	}
 	statuses := observed.Nodes
-	running := inventory.ListNames(filterSlice(statuses, func(status NodeStatus) bool { return status.PID != 0 }))
+	running := inventory.ListNames(collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.PID != 0 }))
 	if options.Delete {
-		return running, n.deleteNetwork(ctx, options.Force)
+		return running, deleteNetwork(ctx, network, options.Force)
 	}
 	// Stopped nodes are included, so that no agent starts one that has crashed.
-	present := filterSlice(statuses, NodeStatus.IsPresent)
+	present := collections.Filter(statuses, inventory.NodeStatus.IsPresent)
 	var heights map[string]uint64
-	if slices.ContainsFunc(present, func(status NodeStatus) bool { return len(status.Cuts) > 0 }) {
-		probed, _ := n.collectStatuses(ctx, nil, reportLimits) // After an error, an audit lacks this evidence of a stall.
-		heights = listAcceptedHeights(probed)
+	if slices.ContainsFunc(present, func(status inventory.NodeStatus) bool { return len(status.Cuts) > 0 }) {
+		probed, _ := network.CollectStatuses(ctx, nil, observe.ReportLimits) // After an error, an audit lacks this evidence of a stall.
+		heights = apply.ListAcceptedHeights(probed)
 	}
-	_, stopErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
-	stopErr = errors.Join(stopErr, n.stopCopies(ctx, observed.unlistedCopies))
-	partitioned := filterSlice(present, NodeStatus.HasNetworkFault)
-	_, healErr := n.callHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)}, heights)
-	return running, cmp.Or(errors.Join(stopErr, healErr), n.checkNoNodeIsMissed(observed.Inventory))
+	_, stopErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
+	stopErr = errors.Join(stopErr, stopCopies(ctx, network, observed.UnlistedCopies))
+	partitioned := collections.Filter(present, inventory.NodeStatus.HasNetworkFault)
+	_, healErr := network.CallHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)}, heights)
+	return running, cmp.Or(errors.Join(stopErr, healErr), checkNoNodeIsMissed(network, observed.Inventory))
 }
 
 // checkNoNodeIsMissed fails with ErrUnchecked if validators that an agent started may run where Down
 // could not stop them. It only reports those that were started by hand, which are their owner's to stop.
-func (n *Network) checkNoNodeIsMissed(current inventory.Inventory) error {
+func checkNoNodeIsMissed(network *apply.Executor, current inventory.Inventory) error {
 	if hosts := current.ListUnknownHosts(); len(hosts) > 0 {
 		return fmt.Errorf("%w: host %s does not answer. Start its agent and run 'snownet down' again, or forget it with 'snownet host remove'",
 			ErrUnchecked, inventory.FormatNames(hosts))
 	}
-	unmanaged := current.Filter(func(status NodeStatus) bool { return status.Unmanaged && status.Detail != nil })
+	unmanaged := current.Filter(func(status inventory.NodeStatus) bool { return status.Unmanaged && status.Detail != nil })
 	// Only a host gives a node both a release and such a name.
-	launched := filterSlice(unmanaged, func(status NodeStatus) bool {
-		_, isLauncherName := parseLauncherName(status.Name)
+	launched := collections.Filter(unmanaged, func(status inventory.NodeStatus) bool {
+		_, isLauncherName := inventory.ParseLauncherName(status.Name)
 		return isLauncherName && status.Release != ""
 	})
 	if len(launched) > 0 {
 		return fmt.Errorf("%w: no listed host controls %s. Add their hosts with 'snownet up --hosts', and run 'snownet down' again",
 			ErrUnchecked, inventory.FormatNames(inventory.ListNames(launched)))
 	} else if len(unmanaged) > 0 {
-		n.ReportProgress("validators that were started by hand keep running: %s", inventory.FormatNames(inventory.ListNames(unmanaged)))
+		network.ReportProgress("validators that were started by hand keep running: %s", inventory.FormatNames(inventory.ListNames(unmanaged)))
 	}
 	return nil
 }
 
-func (n *Network) waitForCanceledCommands(ctx context.Context) error {
+func waitForCanceledCommands(ctx context.Context, network *apply.Executor) error {
 	for startedAt := time.Now(); ; {
-		table, err := n.getReservations().Read()
+		table, err := network.GetReservations().Read()
 		if err != nil {
 			return err
 		}
@@ -129,7 +133,7 @@ func (n *Network) waitForCanceledCommands(ctx context.Context) error {
 		if awaited == nil {
 			return nil
 		}
-		if !clock.Sleep(ctx, lockPollInterval) {
+		if !clock.Sleep(ctx, apply.LockPollInterval) {
 			return fmt.Errorf("%w while waiting for %s, which may start nodes", context.Cause(ctx), awaited.Description)
 		}
 	}
@@ -137,16 +141,16 @@ func (n *Network) waitForCanceledCommands(ctx context.Context) error {
 
 // deleteNetwork deletes only the files that this package wrote. A network on hosts keeps its
 // credential, because the agents still use it. Its account keys go, so the next network gets new ones.
-func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
-	err := n.runCreationLocked(ctx, func() error {
-		current, err := n.readState()
+func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) error {
+	err := runCreationLocked(ctx, network, func() error {
+		current, err := network.ReadState()
 		if err != nil {
 			return err
 		}
-		_, failures := callHosts(ctx, n.groupAllHosts(current), actionTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+		_, failures := observe.CallHosts(ctx, network.GroupAllHosts(current), observe.ActionTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
 			return struct{}{}, target.Uninstall(ctx)
 		})
-		n.reportHostFailures(failures)
+		network.ReportHostFailures(failures)
 		for _, entry := range current.Nodes {
 			if err := failures[entry.Host]; err != nil && entry.State != inventory.Drained && (!force || entry.Host == inventory.LocalHost) {
 				if entry.Host == inventory.LocalHost { // force does not apply to it.
@@ -155,21 +159,21 @@ func (n *Network) deleteNetwork(ctx context.Context, force bool) error {
 				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
-		names := []string{accountSeedFileName, OperatorFileName}
+		names := []string{spec.AccountSeedFileName, spec.OperatorFileName}
 		if len(current.Hosts) == 0 {
-			names = append(names, CredentialFileName)
-			err = n.local.RemoveReleases()
+			names = append(names, spec.CredentialFileName)
+			err = network.Local.RemoveReleases()
 		}
-		err = errors.Join(err, n.GetEventLog().Delete(), n.local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(n.Environment.Files, n.getPath(LeaseDirectoryName), leaseEntryPattern),
-			statefile.RemoveMatchingOrUnlink(n.Environment.Files, n.getPath(ManifestDirectoryName), manifestEntryPattern))
-		for _, name := range append(names, statefile.GetSparePath(stateFileName), stateFileName, stateLockName, reservationsFileName, creationLockName) {
-			err = errors.Join(err, statefile.RemoveTree(n.Environment.Files, n.getPath(name)))
+		err = errors.Join(err, network.GetEventLog().Delete(), network.Local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.LeaseDirectoryName), spec.LeaseEntryPattern),
+			statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.ManifestDirectoryName), spec.ManifestEntryPattern))
+		for _, name := range append(names, statefile.GetSparePath(spec.StateFileName), spec.StateFileName, spec.StateLockName, spec.ReservationsFileName, creationLockName) {
+			err = errors.Join(err, statefile.RemoveTree(network.Environment.Files, network.GetPath(name)))
 		}
 		return err
 	})
 	if err == nil {
 		// This fails, as intended, if the directory holds other files.
-		_ = n.Environment.Files.Remove(n.directory)
+		_ = network.Environment.Files.Remove(network.GetDirectory())
 	}
 	return err
 }

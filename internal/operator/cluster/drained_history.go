@@ -6,17 +6,20 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // listDrainedHolders returns the disks of the drained nodes that hold a block which no other node has,
 // as after the loss of their successor's disk. It returns once an archive node is ready for archiveBlocksOfCopies.
-func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus) (holders []nodeCopy, err error) {
-	isTarget := func(status NodeStatus) bool {
+func listDrainedHolders(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus) (holders []observe.NodeCopy, err error) {
+	isTarget := func(status inventory.NodeStatus) bool {
 		// With a long history, an archive node starts later than the others.
-		isStarting := status.State == inventory.Active && status.PID != 0 && !hasFailed(status) && status.Reserved == "" && !status.HasNetworkFault()
-		return status.Archive && !isUncontrolled(status) && (status.IsServing() || isStarting)
+		isStarting := status.State == inventory.Active && status.PID != 0 && !plan.HasFailed(status) && status.Reserved == "" && !status.HasNetworkFault()
+		return status.Archive && !plan.IsUncontrolled(status) && (status.IsServing() || isStarting)
 	}
 	// A node that does not answer yet may hold the missing blocks too, but a copy is never wrong.
 	missing := inventory.Inventory{Nodes: statuses}.ListMissingHeights()
@@ -25,11 +28,11 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 	}
 	var lastHeight uint64
 	for _, status := range statuses {
-		if !isDrainedWithData(status) {
+		if !plan.IsDrainedWithData(status) {
 			continue
 		}
-		if height, err := n.findHeldGapEnd(ctx, status.Node, missing); err != nil {
-			n.ReportProgress("the drained node %s may hold blocks that no node serves, but its history cannot be read: %v", status.Name, err)
+		if height, err := findHeldGapEnd(ctx, network, status.Node, missing); err != nil {
+			network.ReportProgress("the drained node %s may hold blocks that no node serves, but its history cannot be read: %v", status.Name, err)
 		} else if height > 0 {
 			index := len(holders)
 			if status.Archive { // It usually has the blocks of the others too, and each copy costs a restart.
@@ -42,16 +45,16 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 		return nil, nil
 	}
 	// The block after the gap proves the copied ones, and the joins after a recovery may be what lets the archive node stop.
-	return holders, n.waitUntilObserved(ctx, "backfill up to the blocks of a drained node", nil, n.progressTimeout, func(observed observation) ([]NodeStatus, error) {
+	return holders, network.WaitUntilObserved(ctx, "backfill up to the blocks of a drained node", nil, network.ProgressTimeout, func(observed observe.Observation) ([]inventory.NodeStatus, error) {
 		targets := observed.Filter(isTarget)
-		isJoining := slices.ContainsFunc(observed.Nodes, func(status NodeStatus) bool { return status.Health == client.HealthJoining })
+		isJoining := slices.ContainsFunc(observed.Nodes, func(status inventory.NodeStatus) bool { return status.Health == client.HealthJoining })
 		nextHeight := lastHeight + 1
 		for _, heights := range observed.ListMissingHeights() {
 			if heights.First <= nextHeight {
 				nextHeight = max(nextHeight, heights.Last+1)
 			}
 		}
-		if slices.ContainsFunc(targets, func(status NodeStatus) bool {
+		if slices.ContainsFunc(targets, func(status inventory.NodeStatus) bool {
 			return status.IsServing() && inventory.NewHeights(slices.Concat(status.ListHeldHeights(), status.Detail.LostRanges)).Contains(nextHeight) &&
 				(!isJoining || observed.CanStop([]string{status.Name}) == nil)
 		}) {
@@ -61,22 +64,17 @@ func (n *Network) listDrainedHolders(ctx context.Context, statuses []NodeStatus)
 	})
 }
 
-// isDrainedWithData does not require WasStarted, which is false for a node that was created on a restored data directory.
-func isDrainedWithData(status NodeStatus) bool {
-	return status.State == inventory.Drained && status.Release != "" && !status.DataLost
-}
-
-func newNodeCopy(node Node) nodeCopy {
+func newNodeCopy(node inventory.Node) observe.NodeCopy {
 	var status host.NodeStatus
 	status.Name = node.Name
-	return nodeCopy{status, node.Host}
+	return observe.NodeCopy{NodeStatus: status, Address: node.Host}
 }
 
 // findHeldGapEnd returns the greatest last height of a range of missing in which the history of node has a block, or 0.
-func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing inventory.Heights) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+func findHeldGapEnd(ctx context.Context, network *apply.Executor, node inventory.Node, missing inventory.Heights) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout)
 	defer cancel()
-	target, err := n.ConnectHost(node.Host)
+	target, err := network.ConnectHost(node.Host)
 	if err != nil {
 		return 0, err
 	}
@@ -91,9 +89,9 @@ func (n *Network) findHeldGapEnd(ctx context.Context, node Node, missing invento
 }
 
 // checkNoDrainedNodeHolds fails with inventory.ErrMayBeHeld unless the disk of each drained node is proven to lack all of missing.
-func (n *Network) checkNoDrainedNodeHolds(ctx context.Context, current inventory.Inventory, missing inventory.Heights) error {
-	for _, status := range current.Filter(func(status NodeStatus) bool { return status.State == inventory.Drained && !status.DataLost }) {
-		if height, err := n.findHeldGapEnd(ctx, status.Node, missing); err != nil {
+func checkNoDrainedNodeHolds(ctx context.Context, network *apply.Executor, current inventory.Inventory, missing inventory.Heights) error {
+	for _, status := range current.Filter(func(status inventory.NodeStatus) bool { return status.State == inventory.Drained && !status.DataLost }) {
+		if height, err := findHeldGapEnd(ctx, network, status.Node, missing); err != nil {
 			return fmt.Errorf("%w: the drained node %s may hold heights %s, but its history cannot be read: %w", inventory.ErrMayBeHeld, status.Name, missing, err)
 		} else if height > 0 {
 			return fmt.Errorf("%w: the disk of the drained node %s has some of heights %s", inventory.ErrMayBeHeld, status.Name, missing)

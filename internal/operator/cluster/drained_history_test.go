@@ -13,9 +13,12 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -28,7 +31,7 @@ func TestUpArchivesTheBlocksThatOnlyADrainedArchiveHolds(t *testing.T) {
 	runUp(t, network)
 	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.NoError(t, err)
-	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsServing))
+	require.Equal(t, []string{"n1"}, findNames(t, network, inventory.NodeStatus.IsServing))
 }
 
 func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
@@ -37,7 +40,7 @@ func TestCopyFromADrainedNodeWaitsForAnArchiveThatStartsLate(t *testing.T) {
 	statusPath := filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName)
 	require.NoError(t, statefile.Write(vfs.OS{}, statusPath, []byte(`{"health": "catching_up"}`)))
 	network.ReportProgress = func(string, ...any) { _ = os.Remove(statusPath) }
-	holders, err := network.listDrainedHolders(t.Context(), getStatuses(t, network))
+	holders, err := listDrainedHolders(t.Context(), network, getStatuses(t, network))
 	require.NoError(t, err)
 	require.Len(t, holders, 1)
 	require.NoFileExists(t, statusPath, "the wait ended before the archive node served")
@@ -66,21 +69,21 @@ func TestDownEndsTheCopyFromADrainedNode(t *testing.T) {
 	}
 	upErrors := make(chan error, 1)
 	go func() {
-		_, err := network.Up(ctx, UpOptions{})
+		_, err := Up(ctx, network, UpOptions{})
 		upErrors <- err
 	}()
 	require.Eventually(t, func() bool { return getStatuses(t, network)[1].PID == 0 }, hosttest.WaitTimeout, 10*time.Millisecond)
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	require.NoError(t, err)
-	require.ErrorIs(t, <-upErrors, ErrNetworkStopped)
+	require.ErrorIs(t, <-upErrors, spec.ErrNetworkStopped)
 	require.NoError(t, ctx.Err(), "Up waited for the source until the timeout")
 }
 
 // createGapAboveDrainedArchive returns a network whose archive node n1 reports the heights from 50 on, and the statuses.
 // The drained n0 holds heights 1 to 55.
-func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
+func createGapAboveDrainedArchive(t *testing.T) (*apply.Executor, []inventory.NodeStatus) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
-	_, err := network.Drain(t.Context(), selectNames("n0"))
+	_, err := Drain(t.Context(), network, selectNames("n0"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
 	storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 55}, chain.Header{})
@@ -92,15 +95,15 @@ func createGapAboveDrainedArchive(t *testing.T) (*Network, []NodeStatus) {
 func TestInterruptedRecoveryStillArchivesTheBlocksOfADrainedNode(t *testing.T) {
 	t.Parallel()
 	network, statuses := createGapAboveDrainedArchive(t)
-	require.NoError(t, network.FinishRecovery(t.Context()))
+	require.NoError(t, FinishRecovery(t.Context(), network))
 	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.Error(t, err, "no recovery was interrupted")
 
-	require.NoError(t, network.setRecoveryMinReady(t.Context(), 1))
-	require.NoError(t, network.FinishRecovery(t.Context()))
+	require.NoError(t, network.SetRecoveryMinReady(t.Context(), 1))
+	require.NoError(t, FinishRecovery(t.Context(), network))
 	_, err = store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.NoError(t, err)
-	current, err := network.readState()
+	current, err := network.ReadState()
 	require.NoError(t, err)
 	require.Zero(t, current.RecoveryMinReady)
 }
@@ -111,7 +114,7 @@ func TestUpDoesNotWaitForABlockThatWasPrunedMeanwhile(t *testing.T) {
 	statuses[1].Detail.HistoryFromHeight = 40 // In this earlier report, only heights 1 to 39 are missing.
 	ctx, cancel := context.WithTimeout(t.Context(), hosttest.WaitTimeout)
 	defer cancel()
-	holders, err := network.listDrainedHolders(ctx, statuses)
+	holders, err := listDrainedHolders(ctx, network, statuses)
 	require.NoError(t, err)
 	require.Len(t, holders, 1)
 }
@@ -119,12 +122,12 @@ func TestUpDoesNotWaitForABlockThatWasPrunedMeanwhile(t *testing.T) {
 func TestDrainedChainAboveTheHeadIsNotDeleted(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
-	_, err := network.Drain(t.Context(), selectNames("n1"))
+	_, err := Drain(t.Context(), network, selectNames("n1"))
 	require.NoError(t, err)
 	statuses := getStatuses(t, network)
 	appendHistory(t, statuses[1].DataDirectory, 1, interval.Range{First: 50, Last: 60})
 	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
-	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n1"}), inventory.ErrFork)
+	require.ErrorIs(t, deleteDrainedNodes(t.Context(), network, []string{"n1"}), inventory.ErrFork)
 	require.DirExists(t, statuses[1].DataDirectory)
 }
 
@@ -135,10 +138,10 @@ func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
 			t.Parallel()
 			network := newNetwork(t)
 			kept, silent := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
-			_, err := network.Up(t.Context(), UpOptions{NodeCount: 5, AccountCount: 10, ArchiveCount: new(0), HostAddresses: []string{kept.address, silent.address}})
+			_, err := Up(t.Context(), network, UpOptions{NodeCount: 5, AccountCount: 10, ArchiveCount: new(0), HostAddresses: []string{kept.address, silent.address}})
 			require.NoError(t, err)
 			peerDirectory := getStatuses(t, network)[0].DataDirectory
-			_, err = attachNetwork(t, network).callHostsWithAction(t.Context(), host.ActionRequest{Action: host.Promote, Names: []string{"n1"}})
+			_, err = attachNetwork(t, network).CallHostsWithAction(t.Context(), host.ActionRequest{Action: host.Promote, Names: []string{"n1"}})
 			require.NoError(t, err)
 			if isObserved {
 				getStatuses(t, network)
@@ -150,7 +153,7 @@ func TestSilentArchiveThatAnotherDirectoryPromotedIsNotDrained(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, client.HealthServing, current.Nodes[0].Health)
 			require.True(t, current.Nodes[1].Archive)
-			require.ErrorIs(t, checkMissingHeights(current, []string{"n1"}), inventory.ErrHistory)
+			require.ErrorIs(t, plan.CheckMissingHeights(current, []string{"n1"}), inventory.ErrHistory)
 		})
 	}
 }
@@ -162,17 +165,17 @@ func TestUpArchivesTheBlocksOfARestoredDrainedNode(t *testing.T) {
 	runUp(t, network)
 	_, err := store.ReadAcceptedHeader(statuses[1].DataDirectory, 1)
 	require.NoError(t, err)
-	require.Equal(t, []string{"n1"}, findNames(t, network, NodeStatus.IsPresent))
+	require.Equal(t, []string{"n1"}, findNames(t, network, inventory.NodeStatus.IsPresent))
 
 	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.StatusFileName), []byte(`{"accepted_height": 20}`)))
-	require.ErrorIs(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), inventory.ErrFork)
+	require.ErrorIs(t, deleteDrainedNodes(t.Context(), network, []string{"n0"}), inventory.ErrFork)
 }
 
 func TestUnforcedDiscardRefusesTheBlocksOfADrainedNode(t *testing.T) {
 	t.Parallel()
 	network, _ := createGapAboveDrainedArchive(t)
-	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
-	err := network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 1}}, false)
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
+	err := Discard(t.Context(), network, inventory.Heights{{First: 1, Last: 1}}, false)
 	require.ErrorIs(t, err, inventory.ErrMayBeHeld)
 	require.ErrorContains(t, err, "the disk of the drained node n0")
 }
@@ -182,15 +185,15 @@ func TestUnreportedBlocksAreDeletedOnlyAfterTheirDiscard(t *testing.T) {
 	t.Parallel()
 	for _, archiveCount := range []int{0, 1} {
 		network := startNetwork(t, UpOptions{NodeCount: 2, ArchiveCount: &archiveCount})
-		_, err := network.Drain(t.Context(), selectNames("n0"))
+		_, err := Drain(t.Context(), network, selectNames("n0"))
 		require.NoError(t, err)
 		statuses := getStatuses(t, network)
 		storeExecutedChain(t, network, statuses[0].DataDirectory, interval.Range{First: 1, Last: 9}, chain.Header{})
 		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
-		require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{IsDisabled: archiveCount == 0}))
-		network.progressTimeout = time.Second
-		require.ErrorContains(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}), "heights 1-9 of n0")
-		require.NoError(t, network.Discard(t.Context(), inventory.Heights{{First: 1, Last: 9}}, true))
-		require.NoError(t, network.deleteDrainedNodes(t.Context(), []string{"n0"}))
+		require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{IsDisabled: archiveCount == 0}))
+		network.ProgressTimeout = time.Second
+		require.ErrorContains(t, deleteDrainedNodes(t.Context(), network, []string{"n0"}), "heights 1-9 of n0")
+		require.NoError(t, Discard(t.Context(), network, inventory.Heights{{First: 1, Last: 9}}, true))
+		require.NoError(t, deleteDrainedNodes(t.Context(), network, []string{"n0"}))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
@@ -20,11 +21,11 @@ func TestDownLogsWhichNodesHadAlreadyExited(t *testing.T) {
 	applyFault(t, network, host.Pause, "n2")
 	require.NoError(t, syscall.Kill(getStatuses(t, network)[1].PID, syscall.SIGKILL))
 	clocktest.WaitUntil(t, hosttest.WaitTimeout, "n1 has exited", func() bool { return getStatuses(t, network)[1].PID == 0 })
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	require.NoError(t, err)
 	timeline, err := network.ReadEvents()
 	require.NoError(t, err)
-	stops := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Stop })
+	stops := collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Stop })
 	require.Len(t, stops, 1)
 	require.Equal(t, []string{"n1"}, stops[0].ExitedNodes)
 	require.Equal(t, []string{"n2"}, stops[0].SilentNodes)
@@ -38,7 +39,7 @@ func TestPauseLogsTheProcessOfItsNode(t *testing.T) {
 	applyFault(t, network, host.Pause, "n0")
 	timeline, err := network.ReadEvents()
 	require.NoError(t, err)
-	pauses := filterSlice(timeline, func(event events.Event) bool { return event.Action == events.Pause })
+	pauses := collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Pause })
 	require.Len(t, pauses, 1)
 	require.Equal(t, expectedProcess.StartedUnixMs, pauses[0].Processes["n0"].StartedUnixMs)
 }

@@ -10,9 +10,9 @@ import (
 func TestStatusNamesTheCommandThatFinishesAFailedAdd(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 1})
-	nodePath := network.getPath("nodes", "n1")
+	nodePath := network.GetPath("nodes", "n1")
 	require.NoError(t, os.WriteFile(nodePath, nil, 0o600)) // The node's directory cannot be created.
-	_, err := network.Add(t.Context(), AddOptions{})
+	_, err := Add(t.Context(), network, AddOptions{})
 	require.Error(t, err)
 	require.NoError(t, os.Remove(nodePath))
 	status := getStatuses(t, network)[1]

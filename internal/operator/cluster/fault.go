@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
-
-// maxCutID keeps a cut's ID exact in JavaScript, and the sum of a node's cuts below 2^64.
-const maxCutID = 1<<53 - 1
 
 // faultRule describes one action of Fault.
 type faultRule struct {
-	classify func(NodeStatus) applicability
+	classify func(inventory.NodeStatus) plan.Applicability
 	// undo ends the fault. It is empty for an action that is itself the end of one.
 	undo host.Action
 	// kind is the reservation that the fault holds for its duration, or that the action ends.
@@ -29,40 +31,29 @@ type faultRule struct {
 var permanentKinds = map[reservation.Kind]reservation.Kind{reservation.Pause: reservation.StayPaused, reservation.Kill: reservation.StayKilled}
 
 var faultRules = map[host.Action]faultRule{
-	host.Pause: {undo: host.Resume, kind: reservation.Pause, classify: func(status NodeStatus) applicability {
+	host.Pause: {undo: host.Resume, kind: reservation.Pause, classify: func(status inventory.NodeStatus) plan.Applicability {
 		if status.PID == 0 && status.Reserved == "" {
-			return inapplicable
+			return plan.Inapplicable
 		}
-		return applyIf(!status.Paused && status.PID != 0)
+		return plan.ApplyIf(!status.Paused && status.PID != 0)
 	}},
-	host.Resume: {kind: reservation.Pause, classify: func(status NodeStatus) applicability {
+	host.Resume: {kind: reservation.Pause, classify: func(status inventory.NodeStatus) plan.Applicability {
 		if status.PID == 0 && status.Reserved == "" {
-			return inapplicable
+			return plan.Inapplicable
 		}
-		return applyIf(status.Paused)
+		return plan.ApplyIf(status.Paused)
 	}},
-	host.Stop:      {undo: host.Start, kind: reservation.Kill, classify: classifyStop},
-	host.Kill:      {undo: host.Start, kind: reservation.Kill, classify: classifyStop},
-	host.Start:     {kind: reservation.Kill, classify: classifyStart},
-	host.Wipe:      {undo: host.Start, kind: reservation.Kill, classify: matchAnyNode},
-	host.Partition: {undo: host.Heal, kind: reservation.Partition, classify: matchAnyNode},
-	host.Degrade:   {undo: host.Heal, kind: reservation.Partition, classify: matchAnyNode},
-	host.Heal:      {kind: reservation.Partition, classify: func(status NodeStatus) applicability { return applyIf(status.HasNetworkFault()) }},
+	host.Stop:      {undo: host.Start, kind: reservation.Kill, classify: plan.ClassifyStop},
+	host.Kill:      {undo: host.Start, kind: reservation.Kill, classify: plan.ClassifyStop},
+	host.Start:     {kind: reservation.Kill, classify: plan.ClassifyStart},
+	host.Wipe:      {undo: host.Start, kind: reservation.Kill, classify: plan.MatchAnyNode},
+	host.Partition: {undo: host.Heal, kind: reservation.Partition, classify: plan.MatchAnyNode},
+	host.Degrade:   {undo: host.Heal, kind: reservation.Partition, classify: plan.MatchAnyNode},
+	host.Heal:      {kind: reservation.Partition, classify: func(status inventory.NodeStatus) plan.Applicability { return plan.ApplyIf(status.HasNetworkFault()) }},
 }
 
 // CanUndoFault reports whether action takes a FaultOptions.Duration.
 func CanUndoFault(action host.Action) bool { return faultRules[action].undo != "" }
-
-func classifyStart(status NodeStatus) applicability { return applyIf(status.PID == 0) }
-
-func classifyStop(status NodeStatus) applicability { return applyIf(status.PID != 0) }
-
-func applyIf(changesNode bool) applicability {
-	if changesNode {
-		return applicable
-	}
-	return satisfied
-}
 
 // FaultOptions describe one fault, or the end of one.
 type FaultOptions struct {
@@ -71,7 +62,7 @@ type FaultOptions struct {
 	// LinkFault is that of host.Degrade. A cut without peers and sites includes all nodes but the selected ones.
 	LinkFault nodeconfig.LinkFault
 	// Selector may be empty for host.Heal, which then ends all partitions.
-	Selector Selector
+	Selector plan.Selector
 	// Duration, if set, makes Fault wait that long and then undo the fault. It does so early if ctx ends.
 	Duration time.Duration
 }
@@ -81,90 +72,90 @@ type FaultOptions struct {
 //
 // A node keeps a fault until the last command that applied it has ended. Only an explicit resume,
 // start or heal ends it sooner, and the commands that were cut short then fail.
-func (n *Network) Fault(ctx context.Context, options FaultOptions) ([]string, error) {
+func Fault(ctx context.Context, network *apply.Executor, options FaultOptions) ([]string, error) {
 	rule, exists := faultRules[options.Action]
 	switch {
 	case !exists:
-		return nil, newOptionError("unknown fault %q", options.Action)
+		return nil, plan.NewOptionError("unknown fault %q", options.Action)
 	case options.Duration < 0:
-		return nil, newOptionError("duration %s must not be negative", options.Duration)
+		return nil, plan.NewOptionError("duration %s must not be negative", options.Duration)
 	case options.Duration > 0 && rule.undo == "":
-		return nil, newOptionError("%s ends a fault, and takes no duration", options.Action)
+		return nil, plan.NewOptionError("%s ends a fault, and takes no duration", options.Action)
 	case options.Action == host.Degrade:
-		if err := n.validateLinkFault(ctx, options.LinkFault); err != nil {
+		if err := validateLinkFault(ctx, network, options.LinkFault); err != nil {
 			return nil, err
 		}
 	case options.Action == host.Heal && options.Selector.IsEmpty():
 		options.Selector.All = true
 	}
-	ctx, endCommand, err := n.beginCommand(ctx)
+	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer endCommand()
-	selected, err := n.resolveSelector(ctx, options.Selector, classifyMember(rule.classify))
+	selected, err := network.ResolveSelector(ctx, options.Selector, plan.ClassifyMember(rule.classify))
 	if err != nil {
 		return nil, err
 	}
 	// A node that runs gets no start, which would be recorded as an event.
-	targets := filterSlice(selected, func(status NodeStatus) bool { return options.Action != host.Start || status.PID == 0 })
+	targets := collections.Filter(selected, func(status inventory.NodeStatus) bool { return options.Action != host.Start || status.PID == 0 })
 	if options.Action == host.Start || rule.undo == host.Start && options.Duration > 0 {
-		if err := n.checkReleaseBindings(ctx, targets, ""); err != nil {
+		if err := checkReleaseBindings(ctx, network, targets, ""); err != nil {
 			return nil, err
 		}
 	}
 	request := host.ActionRequest{Action: options.Action, Names: inventory.ListNames(targets)}
 	if rule.undo == host.Heal {
-		request.Cut, request.LinkFault = 1+rand.Uint64N(maxCutID), options.LinkFault
+		request.Cut, request.LinkFault = 1+rand.Uint64N(spec.MaxRandomID), options.LinkFault
 	}
 	if fault := &request.LinkFault; fault.IsCut && len(fault.Peers)+len(fault.Sites) == 0 {
 		fault.ExceptPeers = request.Names
 	}
 	switch {
 	case rule.undo == "":
-		affected, err := n.endFaults(ctx, request)
-		return affected, errors.Join(err, n.waitForStarts(ctx, request.Action, affected))
+		affected, err := endFaults(ctx, network, request)
+		return affected, errors.Join(err, waitForStarts(ctx, network, request.Action, affected))
 	case options.Duration == 0:
-		return n.beginPermanentFault(ctx, request)
+		return beginPermanentFault(ctx, network, request)
 	}
-	affected, err := n.beginTimedFault(ctx, request, targets)
+	affected, err := beginTimedFault(ctx, network, request, targets)
 	if len(affected) == 0 {
 		return nil, err
 	}
-	n.ReportProgress("%s for %s: %s", options.Action, options.Duration, inventory.FormatNames(affected))
-	sleepErr := n.sleepUntil(ctx, time.Now().Add(options.Duration))
-	if errors.Is(sleepErr, ErrNetworkStopped) {
+	network.ReportProgress("%s for %s: %s", options.Action, options.Duration, inventory.FormatNames(affected))
+	sleepErr := network.SleepUntil(ctx, time.Now().Add(options.Duration))
+	if errors.Is(sleepErr, spec.ErrNetworkStopped) {
 		return affected, errors.Join(err, sleepErr)
 	}
-	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*(actionTimeout+maxExtraTimeout))
+	undoCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*(observe.ActionTimeout+observe.MaxExtraTimeout))
 	defer cancel()
-	return affected, errors.Join(err, sleepErr, n.undoTimedFault(undoCtx, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut}))
+	return affected, errors.Join(err, sleepErr, undoTimedFault(undoCtx, network, host.ActionRequest{Action: rule.undo, Names: affected, Cut: request.Cut}))
 }
 
 // validateLinkFault also refuses a peer or a site that the network lacks, since that cut would do nothing.
-func (n *Network) validateLinkFault(ctx context.Context, fault nodeconfig.LinkFault) error {
+func validateLinkFault(ctx context.Context, network *apply.Executor, fault nodeconfig.LinkFault) error {
 	if err := fault.Validate(); err != nil {
-		return OptionError{err}
+		return plan.OptionError{Cause: err}
 	}
 	if len(fault.Peers)+len(fault.Sites) == 0 {
 		return nil
 	}
-	statuses, err := n.collectStatuses(ctx, nil, statusLimits{hostTimeout: reportLimits.hostTimeout})
+	statuses, err := network.CollectStatuses(ctx, nil, observe.StatusLimits{HostTimeout: observe.ReportLimits.HostTimeout})
 	if err != nil {
 		return err
 	}
-	isNode, isSite := buildSet(inventory.ListNames(statuses)), buildSet(mapSlice(statuses, func(status NodeStatus) string { return status.Site }))
-	unknown := append(filterSlice(fault.Peers, func(name string) bool { return !isNode[name] }), filterSlice(fault.Sites, func(site string) bool { return !isSite[site] })...)
+	isNode, isSite := collections.BuildSet(inventory.ListNames(statuses)), collections.BuildSet(collections.Map(statuses, func(status inventory.NodeStatus) string { return status.Site }))
+	unknown := append(collections.Filter(fault.Peers, func(name string) bool { return !isNode[name] }), collections.Filter(fault.Sites, func(site string) bool { return !isSite[site] })...)
 	if len(unknown) > 0 {
-		return newOptionError("the network has no node or site %s", inventory.FormatNames(unknown))
+		return plan.NewOptionError("the network has no node or site %s", inventory.FormatNames(unknown))
 	}
 	return nil
 }
 
 // endFaults applies a resume, a start or a heal, which also ends other commands' faults of that kind.
-func (n *Network) endFaults(ctx context.Context, request host.ActionRequest) ([]string, error) {
+func endFaults(ctx context.Context, network *apply.Executor, request host.ActionRequest) ([]string, error) {
 	kind := faultRules[request.Action].kind
-	return n.callAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
+	return network.CallAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
 		for _, command := range table.Commands {
 			table.Release(command, request.Names, kind, permanentKinds[kind])
 			if request.Action == host.Start {
@@ -176,12 +167,12 @@ func (n *Network) endFaults(ctx context.Context, request host.ActionRequest) ([]
 }
 
 // beginPermanentFault applies a fault without a duration, which the end of no other fault undoes.
-func (n *Network) beginPermanentFault(ctx context.Context, request host.ActionRequest) ([]string, error) {
+func beginPermanentFault(ctx context.Context, network *apply.Executor, request host.ActionRequest) ([]string, error) {
 	kind := faultRules[request.Action].kind
-	return n.callAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
+	return network.CallAdmitted(ctx, request, func(table *reservation.Table, _ *reservation.Command) *reservation.Command {
 		for _, command := range table.Commands {
 			if permanentKind, canBeShared := permanentKinds[kind]; canBeShared {
-				command.Reserve(permanentKind, filterSlice(request.Names, func(name string) bool {
+				command.Reserve(permanentKind, collections.Filter(request.Names, func(name string) bool {
 					// The command that starts a killed node again also renews its pause.
 					return command.HasReserved(name, kind, reservation.Kill)
 				}))
@@ -192,17 +183,17 @@ func (n *Network) beginPermanentFault(ctx context.Context, request host.ActionRe
 }
 
 // beginTimedFault applies a fault and reserves its nodes. Those that have it already, without a duration, will keep it.
-func (n *Network) beginTimedFault(ctx context.Context, request host.ActionRequest, targets []NodeStatus) (affected []string, err error) {
+func beginTimedFault(ctx context.Context, network *apply.Executor, request host.ActionRequest, targets []inventory.NodeStatus) (affected []string, err error) {
 	kind := faultRules[request.Action].kind
-	err = n.runExclusively(ctx, request.Names, admitAfterFaults(nil), func() error {
+	err = network.RunExclusively(ctx, request.Names, apply.AdmitAfterFaults(nil), func() error {
 		// The selection may have seen a node in the middle of a restart.
-		var statuses []NodeStatus
-		if reachable := filterSlice(targets, func(status NodeStatus) bool { return !status.HostUnreachable }); len(reachable) > 0 {
-			if statuses, err = n.collectStatuses(ctx, inventory.ListNames(reachable), statusLimits{hostTimeout: reportLimits.hostTimeout}); err != nil {
+		var statuses []inventory.NodeStatus
+		if reachable := collections.Filter(targets, func(status inventory.NodeStatus) bool { return !status.HostUnreachable }); len(reachable) > 0 {
+			if statuses, err = network.CollectStatuses(ctx, inventory.ListNames(reachable), observe.StatusLimits{HostTimeout: observe.ReportLimits.HostTimeout}); err != nil {
 				return err
 			}
 		}
-		err := n.updateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
+		err := network.UpdateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
 			self.Reserve(kind, request.Names)
 			for _, status := range statuses {
 				if kind != reservation.Partition {
@@ -215,7 +206,7 @@ func (n *Network) beginTimedFault(ctx context.Context, request host.ActionReques
 			return nil
 		})
 		if err == nil {
-			affected, err = n.callHostsWithAction(ctx, request)
+			affected, err = network.CallHostsWithAction(ctx, request)
 		}
 		return err
 	})
@@ -231,35 +222,35 @@ func inheritPermanentFault(table *reservation.Table, self *reservation.Command, 
 }
 
 // undoTimedFault applies undo to those of its nodes that have no other fault of the same kind.
-func (n *Network) undoTimedFault(ctx context.Context, undo host.ActionRequest) error {
+func undoTimedFault(ctx context.Context, network *apply.Executor, undo host.ActionRequest) error {
 	kind, names := faultRules[undo.Action].kind, undo.Names
 	var endedEarly, paused, undone []string
 	admit := func(table *reservation.Table, self *reservation.Command) *reservation.Command {
-		endedEarly = filterSlice(names, func(name string) bool { return !self.HasReserved(name, kind) })
-		undo.Names = filterSlice(names, func(name string) bool {
+		endedEarly = collections.Filter(names, func(name string) bool { return !self.HasReserved(name, kind) })
+		undo.Names = collections.Filter(names, func(name string) bool {
 			// Each partition has its own cut, so its end affects no other.
 			isShared := kind != reservation.Partition && table.FindHolder(self, []string{name}, kind) != nil
 			return self.HasReserved(name, kind) && !self.HasReserved(name, permanentKinds[kind]) && !isShared
 		})
-		paused = filterSlice(undo.Names, func(name string) bool {
+		paused = collections.Filter(undo.Names, func(name string) bool {
 			return kind == reservation.Kill && (self.HasReserved(name, reservation.StayPaused) || table.FindHolder(self, []string{name}, reservation.Pause) != nil)
 		})
 		table.Release(self, names, kind, reservation.StayPaused, reservation.StayKilled)
 		return nil
 	}
-	err := n.runExclusively(ctx, names, admit, func() (err error) {
-		undone, err = n.callHostsWithAction(ctx, undo)
-		_, pauseErr := n.callHostsWithAction(ctx, host.ActionRequest{Action: host.Pause, Names: paused})
+	err := network.RunExclusively(ctx, names, admit, func() (err error) {
+		undone, err = network.CallHostsWithAction(ctx, undo)
+		_, pauseErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Pause, Names: paused})
 		return errors.Join(err, pauseErr)
 	})
-	if err := errors.Join(err, n.waitForStarts(ctx, undo.Action, undone)); err != nil {
+	if err := errors.Join(err, waitForStarts(ctx, network, undo.Action, undone)); err != nil {
 		return err
 	}
 	if len(undone) > 0 {
-		n.ReportProgress("ended the fault with %s: %s", undo.Action, inventory.FormatNames(undone))
+		network.ReportProgress("ended the fault with %s: %s", undo.Action, inventory.FormatNames(undone))
 	}
 	if keptCount := len(names) - len(undone) - len(endedEarly); keptCount > 0 {
-		n.ReportProgress("another command's fault continues on %s", FormatNodeCount(keptCount))
+		network.ReportProgress("another command's fault continues on %s", inventory.FormatNodeCount(keptCount))
 	}
 	if len(endedEarly) > 0 {
 		return fmt.Errorf("another command ended the fault early on %s: see events.jsonl", inventory.FormatNames(endedEarly))
@@ -268,16 +259,16 @@ func (n *Network) undoTimedFault(ctx context.Context, undo host.ActionRequest) e
 }
 
 // waitForStarts waits for the named nodes' APIs to answer, if action is a start.
-func (n *Network) waitForStarts(ctx context.Context, action host.Action, names []string) error {
+func waitForStarts(ctx context.Context, network *apply.Executor, action host.Action, names []string) error {
 	if action != host.Start {
 		return nil
 	}
-	return n.waitForEach(ctx, "start", names, func(status NodeStatus) bool {
+	return network.WaitForEach(ctx, "start", names, func(status inventory.NodeStatus) bool {
 		return status.Detail != nil || status.Paused || status.State == inventory.Drained || status.PID == 0 && status.ReservedBy != ""
 	})
 }
 
 // Stop stops the selected nodes gracefully, and returns their names.
-func (n *Network) Stop(ctx context.Context, selector Selector) ([]string, error) {
-	return n.Fault(ctx, FaultOptions{Action: host.Stop, Selector: selector})
+func Stop(ctx context.Context, network *apply.Executor, selector plan.Selector) ([]string, error) {
+	return Fault(ctx, network, FaultOptions{Action: host.Stop, Selector: selector})
 }

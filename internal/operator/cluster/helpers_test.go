@@ -11,9 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 func TestMain(m *testing.M) { hosttest.RunTestsOrMock(m) }
@@ -33,50 +38,50 @@ func requireNames(t *testing.T, names []string, err error, expected ...string) {
 }
 
 // newNetwork returns a handle on an empty directory, whose network is deleted after the test.
-func newNetwork(t testing.TB) *Network {
+func newNetwork(t testing.TB) *apply.Executor {
 	t.Helper()
-	network, err := New(filepath.Join(t.TempDir(), "network"))
+	network, err := apply.NewExecutor(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if _, err := network.Down(context.Background(), DownOptions{Delete: true, Force: true}); err != nil && !errors.Is(err, ErrNoNetwork) {
+		if _, err := Down(context.Background(), network, DownOptions{Delete: true, Force: true}); err != nil && !errors.Is(err, spec.ErrNoNetwork) {
 			t.Error(err)
 		}
 	})
 	return network
 }
 
-func startNetwork(t *testing.T, options UpOptions) *Network {
+func startNetwork(t *testing.T, options UpOptions) *apply.Executor {
 	t.Helper()
 	network := newNetwork(t)
 	options.AccountCount = 10
-	_, err := network.Up(t.Context(), options)
+	_, err := Up(t.Context(), network, options)
 	require.NoError(t, err)
 	return network
 }
 
-func getStatuses(t *testing.T, network *Network) []NodeStatus {
+func getStatuses(t *testing.T, network *apply.Executor) []inventory.NodeStatus {
 	t.Helper()
-	statuses, err := network.collectStatuses(t.Context(), nil, decisionLimits)
+	statuses, err := network.CollectStatuses(t.Context(), nil, observe.DecisionLimits)
 	require.NoError(t, err)
 	return statuses
 }
 
-func findNames(t *testing.T, network *Network, isMatch func(NodeStatus) bool) []string {
+func findNames(t *testing.T, network *apply.Executor, isMatch func(inventory.NodeStatus) bool) []string {
 	t.Helper()
-	return inventory.ListNames(filterSlice(getStatuses(t, network), isMatch))
+	return inventory.ListNames(collections.Filter(getStatuses(t, network), isMatch))
 }
 
-func selectNames(names ...string) Selector { return Selector{Names: names} }
+func selectNames(names ...string) plan.Selector { return plan.Selector{Names: names} }
 
-func applyFault(t *testing.T, network *Network, action host.Action, names ...string) {
+func applyFault(t *testing.T, network *apply.Executor, action host.Action, names ...string) {
 	t.Helper()
-	_, err := network.Fault(t.Context(), FaultOptions{Action: action, Selector: selectNames(names...)})
+	_, err := Fault(t.Context(), network, FaultOptions{Action: action, Selector: selectNames(names...)})
 	require.NoError(t, err)
 }
 
-func addMockRelease(t *testing.T, network *Network, name string) {
+func addMockRelease(t *testing.T, network *apply.Executor, name string) {
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	require.NoError(t, network.AddRelease(t.Context(), name, executable))
+	require.NoError(t, AddRelease(t.Context(), network, name, executable))
 }

@@ -7,8 +7,10 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
@@ -38,7 +40,7 @@ type anchorRequest struct {
 // anchor is a proven block of an archive node's chain. Once stored, it proves its ancestors to CopyHistory,
 // although the archive node may lack its child. Height is 0 if there is none.
 type anchor struct {
-	StoredHead
+	observe.StoredHead
 	// IDs, unless nil, is the list of Span, with which the archive node proves the block at each start.
 	Span ancestry.Span   `json:"span"`
 	IDs  ancestry.IDList `json:"ids"`
@@ -105,10 +107,10 @@ func storeAnchor(target *history.History, found anchor) (struct{}, error) {
 }
 
 // listAnchors returns, for each range of missing, the highest block of source in it that the chain of archive proves.
-func (n *Network) listAnchors(ctx context.Context, source nodeCopy, archive Node, missing inventory.Heights) (anchors []anchor) {
+func listAnchors(ctx context.Context, network *apply.Executor, source observe.NodeCopy, archive inventory.Node, missing inventory.Heights) (anchors []anchor) {
 	for _, gap := range missing {
-		if found, err := n.fetchAnchor(ctx, source, archive, interval.Range(gap)); err != nil {
-			n.ReportProgress("the blocks of %s up to height %d cannot be compared with the chain of %s: %v", source.Name, gap.Last, archive.Name, err)
+		if found, err := fetchAnchor(ctx, network, source, archive, interval.Range(gap)); err != nil {
+			network.ReportProgress("the blocks of %s up to height %d cannot be compared with the chain of %s: %v", source.Name, gap.Last, archive.Name, err)
 		} else if found.Height > 0 {
 			anchors = append(anchors, found)
 		}
@@ -116,11 +118,11 @@ func (n *Network) listAnchors(ctx context.Context, source nodeCopy, archive Node
 	return anchors
 }
 
-func (n *Network) fetchAnchor(ctx context.Context, source nodeCopy, archive Node, heights interval.Range) (anchor, error) {
-	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+func fetchAnchor(ctx context.Context, network *apply.Executor, source observe.NodeCopy, archive inventory.Node, heights interval.Range) (anchor, error) {
+	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout)
 	defer cancel()
-	sourceHost, sourceErr := n.ConnectHost(source.address)
-	archiveHost, archiveErr := n.ConnectHost(archive.Host)
+	sourceHost, sourceErr := network.ConnectHost(source.Address)
+	archiveHost, archiveErr := network.ConnectHost(archive.Host)
 	if err := errors.Join(sourceErr, archiveErr); err != nil {
 		return anchor{}, err
 	}
@@ -136,7 +138,7 @@ func (n *Network) fetchAnchor(ctx context.Context, source nodeCopy, archive Node
 	heights.Last = head.Height
 	found, err := FindAnchorTask.Call(ctx, sourceHost, gapRequest[anchorRequest]{source.Name, anchorRequest{heights, evidence}})
 	if err == nil && found.Height < head.Height {
-		n.ReportProgress("blocks %d to %d of %s are not copied, because the chain of %s is not proven to contain them; see 'snownet adopt-history --help'", max(found.Height+1, heights.First), head.Height, source.Name, archive.Name)
+		network.ReportProgress("blocks %d to %d of %s are not copied, because the chain of %s is not proven to contain them; see 'snownet adopt-history --help'", max(found.Height+1, heights.First), head.Height, source.Name, archive.Name)
 	}
 	return found, err
 }

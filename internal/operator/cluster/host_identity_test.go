@@ -13,9 +13,13 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -40,15 +44,15 @@ func listHostedNames(t *testing.T, hosting *testAgent) (all, running []string) {
 	return all, running
 }
 
-func runUp(t *testing.T, network *Network, addresses ...string) {
+func runUp(t *testing.T, network *apply.Executor, addresses ...string) {
 	t.Helper()
-	_, err := network.Up(t.Context(), UpOptions{HostAddresses: addresses})
+	_, err := Up(t.Context(), network, UpOptions{HostAddresses: addresses})
 	require.NoError(t, err)
 }
 
-func runDown(t *testing.T, network *Network) {
+func runDown(t *testing.T, network *apply.Executor) {
 	t.Helper()
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	require.NoError(t, err)
 }
 
@@ -65,7 +69,7 @@ func TestUpAndDownFollowHostsThatSwapAddresses(t *testing.T) {
 	require.Equal(t, all, running)
 
 	swapAddresses(t, first, second)
-	stopped, err := network.Down(t.Context(), DownOptions{})
+	stopped, err := Down(t.Context(), network, DownOptions{})
 	requireNames(t, stopped, err, "n0", "n1")
 }
 
@@ -76,7 +80,7 @@ func TestForcedRemovalKeepsTheHostThatTookTheAddress(t *testing.T) {
 	startOnAgents(t, network, 2, survivor, dead)
 	swapAddresses(t, survivor, dead)
 	dead.stop()
-	_, err := network.RemoveHosts(t.Context(), []string{survivor.address}, true)
+	_, err := RemoveHosts(t.Context(), network, []string{survivor.address}, true)
 	require.NoError(t, err)
 	_, running := listHostedNames(t, survivor)
 	require.Equal(t, []string{"n0"}, running)
@@ -102,15 +106,15 @@ func TestRepairedMachineLeavesItsNodesToTheSpare(t *testing.T) {
 	}
 	_, running := listHostedNames(t, repaired)
 	require.Empty(t, running)
-	require.Equal(t, []string{first.address, spare.address}, mapSlice(getStatuses(t, attachNetwork(t, network)), func(status NodeStatus) string { return status.Host }))
+	require.Equal(t, []string{first.address, spare.address}, collections.Map(getStatuses(t, attachNetwork(t, network)), func(status inventory.NodeStatus) string { return status.Host }))
 
 	startCopy()
 	runDown(t, network)
 	_, running = listHostedNames(t, repaired)
 	require.Empty(t, running)
 	runUp(t, network)
-	_, err := network.RemoveHosts(t.Context(), []string{repaired.address}, false)
-	requireNames(t, findNames(t, network, NodeStatus.IsServing), err, "n0", "n1")
+	_, err := RemoveHosts(t.Context(), network, []string{repaired.address}, false)
+	requireNames(t, findNames(t, network, inventory.NodeStatus.IsServing), err, "n0", "n1")
 }
 
 func TestUpRestartsANodeThatKnowsNoPeerAddress(t *testing.T) {
@@ -123,8 +127,8 @@ func TestUpRestartsANodeThatKnowsNoPeerAddress(t *testing.T) {
 }
 
 func TestPlaceholderAddressIsNeverDialed(t *testing.T) {
-	current := &state{Hosts: []inventory.HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}}}
-	current.applyMoves(map[string]string{"a:1": "b:1"})
+	current := &spec.State{Hosts: []inventory.HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}}}
+	applyMoves(current, map[string]string{"a:1": "b:1"})
 	httpClient := &http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 		return nil, errors.New("dialed " + address)
 	}}}
@@ -140,7 +144,7 @@ func TestAgentRefusesAnActionWithoutNames(t *testing.T) {
 	target, err := network.ConnectHost(started.address)
 	require.NoError(t, err)
 	_, err = target.ApplyAction(t.Context(), host.ActionRequest{Action: host.Wipe})
-	require.Equal(t, []string{"n0"}, findNames(t, network, NodeStatus.IsServing))
+	require.Equal(t, []string{"n0"}, findNames(t, network, inventory.NodeStatus.IsServing))
 	requireErrorText(t, err, "has no names")
 }
 
@@ -150,9 +154,9 @@ func TestUpFailsOnADeadHostBeforeItsProgressTimeout(t *testing.T) {
 	dead := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, dead)
 	dead.stop()
-	network.progressTimeout = 0
-	_, err := network.Up(t.Context(), UpOptions{})
-	require.ErrorIs(t, err, errHostLost)
+	network.ProgressTimeout = 0
+	_, err := Up(t.Context(), network, UpOptions{})
+	require.ErrorIs(t, err, observe.ErrHostLost)
 }
 
 // hookedTransport calls beforeRequest before every call to an agent.
@@ -171,14 +175,14 @@ func TestDownCancelsAnUpThatIsCheckingHosts(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	other, err := Open(network.directory)
+	other, err := apply.OpenExecutor(network.GetDirectory())
 	require.NoError(t, err)
 	var downErr error
-	network.agentClient = &http.Client{Transport: hookedTransport{network.agentClient.Transport, sync.OnceFunc(func() {
-		_, downErr = other.Down(t.Context(), DownOptions{})
+	network.AgentClient = &http.Client{Transport: hookedTransport{network.AgentClient.Transport, sync.OnceFunc(func() {
+		_, downErr = Down(t.Context(), other, DownOptions{})
 	})}}
-	_, err = network.Up(t.Context(), UpOptions{HostAddresses: []string{started.address}})
+	_, err = Up(t.Context(), network, UpOptions{HostAddresses: []string{started.address}})
 	require.NoError(t, downErr)
-	require.ErrorIs(t, err, ErrNetworkStopped)
+	require.ErrorIs(t, err, spec.ErrNetworkStopped)
 	require.Zero(t, getStatuses(t, network)[0].PID)
 }

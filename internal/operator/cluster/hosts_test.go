@@ -11,7 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func listHostAddresses(count int) []string {
@@ -26,13 +30,13 @@ func TestLargeNetworkWaitsForSlowHostsAndOnceForDeadOnes(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	require.NoError(t, network.Init())
-	group := network.newHostGroup(&state{}, listHostAddresses(1000))
-	dead := group.addresses[0]
+	group := network.NewHostGroup(&spec.State{}, listHostAddresses(1000))
+	dead := group.Addresses[0]
 	synctest.Test(t, func(t *testing.T) {
 		// It returns the virtual time that the calls took.
 		callWithDelay := func(delay time.Duration) time.Duration {
 			startedAt := time.Now()
-			results, failures := callHosts(t.Context(), group, reportLimits.hostTimeout, func(ctx context.Context, address string, _ host.Host) (bool, error) {
+			results, failures := observe.CallHosts(t.Context(), group, observe.ReportLimits.HostTimeout, func(ctx context.Context, address string, _ host.Host) (bool, error) {
 				if address == dead {
 					<-ctx.Done()
 				} else {
@@ -44,8 +48,8 @@ func TestLargeNetworkWaitsForSlowHostsAndOnceForDeadOnes(t *testing.T) {
 			require.ErrorContains(t, failures[dead], "no answer within")
 			return time.Since(startedAt)
 		}
-		require.Equal(t, reportLimits.hostTimeout+15*time.Second, callWithDelay(10*time.Second))
-		require.Equal(t, reportLimits.hostTimeout, callWithDelay(time.Second))
+		require.Equal(t, observe.ReportLimits.HostTimeout+15*time.Second, callWithDelay(10*time.Second))
+		require.Equal(t, observe.ReportLimits.HostTimeout, callWithDelay(time.Second))
 	})
 }
 
@@ -55,7 +59,7 @@ func TestHostFailuresAreGroupedByCause(t *testing.T) {
 	for _, address := range listHostAddresses(1000) {
 		failures[address] = fmt.Errorf("dial tcp %s: connection refused", address)
 	}
-	groups := groupFailures("host ", failures)
+	groups := plan.GroupFailures("host ", failures)
 	require.Len(t, groups, 2)
 	require.ErrorContains(t, groups[0], "host0049:7400 and 950 more: dial tcp host0000:7400: connection refused")
 	require.EqualError(t, groups[1], "host other:7400: disk full")
@@ -68,7 +72,7 @@ func TestCopiesAvoidFaultySourcesAndBoundUploads(t *testing.T) {
 		faultySource, faultyTarget := targets[0], targets[500]
 		var mutex sync.Mutex
 		copyCountsBySource, startedAt := map[string]int{}, time.Now()
-		failures := scheduleCopies(nil, targets, func(source, target string) error {
+		failures := apply.ScheduleCopies(nil, targets, func(source, target string) error {
 			time.Sleep(time.Second)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -79,8 +83,8 @@ func TestCopiesAvoidFaultySourcesAndBoundUploads(t *testing.T) {
 		})
 		require.Len(t, failures, 1)
 		require.Error(t, failures[faultyTarget])
-		require.Equal(t, copiesPerSource, copyCountsBySource[faultySource])
-		require.LessOrEqual(t, copyCountsBySource[""], 2*uploadCount)
+		require.Equal(t, apply.CopiesPerSource, copyCountsBySource[faultySource])
+		require.LessOrEqual(t, copyCountsBySource[""], 2*apply.UploadCount)
 		require.LessOrEqual(t, time.Since(startedAt), 12*time.Second, "rounds of copies")
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -31,7 +32,7 @@ func TestDataThatIsRestoredBesideSilentSurvivorsGetsNewKeys(t *testing.T) {
 	require.NoError(t, errors.Join(os.Rename(original.DataDirectory, backupDirectory), hosttest.RemoveNodeFiles(other.options.RootDirectory, "n1")))
 	require.NoError(t, os.CopyFS(original.DataDirectory, os.DirFS(backupDirectory)))
 
-	failures, err := attached.replaceMissingNodes(t.Context(), "")
+	failures, err := replaceMissingNodes(t.Context(), attached, "")
 	require.NoError(t, errors.Join(err, failures[other.address]))
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
@@ -58,7 +59,7 @@ func TestInstancesOfAnUnmountedHostStayPossiblyIntact(t *testing.T) {
 	require.True(t, missing.RecordMissing)
 	require.False(t, missing.DataLost || missing.Disk.IsAvailable())
 
-	_, err := network.Up(t.Context(), UpOptions{})
+	_, err := Up(t.Context(), network, UpOptions{})
 	require.NoError(t, err)
 	recreated := getStatuses(t, attachNetwork(t, network))[1]
 	require.NotEqual(t, original.Instance, recreated.Instance)
@@ -70,7 +71,7 @@ func TestInstancesOfAnUnmountedHostStayPossiblyIntact(t *testing.T) {
 	unmounted.serve(t)
 	observed, err := attached.GetInventory(t.Context())
 	require.NoError(t, err)
-	_, err = attached.FetchRecoveryRecord(t.Context(), observed)
+	_, err = FetchRecoveryRecord(t.Context(), attached, observed)
 	require.NoError(t, err)
 	require.Equal(t, original.Instance, observed.Nodes[1].Instance)
 	require.Equal(t, []chain.InstanceID{recreated.Instance}, observed.Nodes[1].ReplacedInstances)
@@ -82,16 +83,16 @@ func TestUpStartsADeletedDirectoryOnlyAfterAdoption(t *testing.T) {
 	for _, path := range []string{"nodes/n1/data", "nodes/n1"} {
 		runDown(t, network)
 		before := getStatuses(t, network)
-		require.NoError(t, os.RemoveAll(network.getPath(path)))
-		_, err := network.Up(t.Context(), UpOptions{})
+		require.NoError(t, os.RemoveAll(network.GetPath(path)))
+		_, err := Up(t.Context(), network, UpOptions{})
 		require.ErrorContains(t, err, "snownet up --adopt n1")
-		report, err := network.Up(t.Context(), UpOptions{AdoptedNames: []string{"n0", "n1"}})
+		report, err := Up(t.Context(), network, UpOptions{AdoptedNames: []string{"n0", "n1"}})
 		require.NoError(t, err)
 		require.Equal(t, before[0].Instance, report.Nodes[0].Instance)
 		require.Contains(t, report.Nodes[1].ReplacedInstances, before[1].Instance)
 	}
-	_, err := network.Up(t.Context(), UpOptions{AdoptedNames: []string{"n9"}})
-	require.ErrorAs(t, err, new(OptionError))
+	_, err := Up(t.Context(), network, UpOptions{AdoptedNames: []string{"n9"}})
+	require.ErrorAs(t, err, new(plan.OptionError))
 }
 
 func TestNodesOfAHostThatWasUnmountedDuringDownStayStopped(t *testing.T) {

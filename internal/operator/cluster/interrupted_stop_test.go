@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestUpStartsANodeThatWasExitingWhenItWasFirstObserved(t *testing.T) {
@@ -22,11 +23,11 @@ func TestUpStartsANodeThatWasExitingWhenItWasFirstObserved(t *testing.T) {
 	_, err := starter.startNodes(t.Context(), statuses)
 	require.NoError(t, err)
 
-	_, err = network.applyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n0", "n1", "n2"}})
+	_, err = network.ApplyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n0", "n1", "n2"}})
 	require.NoError(t, err)
 	_, err = starter.startNodes(t.Context(), getStatuses(t, network))
 	require.NoError(t, err)
-	require.Equal(t, []string{"n1", "n2"}, findNames(t, network, func(status NodeStatus) bool { return status.PID != 0 }), "the stop of n0 followed the start of Up")
+	require.Equal(t, []string{"n1", "n2"}, findNames(t, network, func(status inventory.NodeStatus) bool { return status.PID != 0 }), "the stop of n0 followed the start of Up")
 }
 
 func TestUpStartsANodeThatExitsWithoutHavingReportedItsStop(t *testing.T) {
@@ -43,7 +44,7 @@ func TestUpStartsANodeThatExitsWithoutHavingReportedItsStop(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isStartExpected, isAttempted)
 		if isStartExpected {
-			require.NoError(t, network.waitUntilVoting(t.Context(), []string{"n0"}))
+			require.NoError(t, network.WaitUntilVoting(t.Context(), []string{"n0"}))
 		}
 	}
 }

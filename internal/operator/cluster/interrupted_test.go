@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -25,9 +28,9 @@ func TestAnnouncementOfAKilledCommandIsWithdrawn(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
-	isAnnounced := func(status NodeStatus) bool { return status.DeletionAnnounced }
-	err := network.runAnnounced(t.Context(), getStatuses(t, network)[1:], func(inventory.Inventory) error { return nil }, func(context.Context) error {
-		err := network.updateState(t.Context(), func(current *state) error {
+	isAnnounced := func(status inventory.NodeStatus) bool { return status.DeletionAnnounced }
+	err := network.RunAnnounced(t.Context(), getStatuses(t, network)[1:], func(inventory.Inventory) error { return nil }, func(context.Context) error {
+		err := network.UpdateState(t.Context(), func(current *spec.State) error {
 			current.Announcements = slices.Clone(current.Announcements)
 			current.Announcements[0].Owner = identifyExitedProcess()
 			return nil
@@ -43,37 +46,37 @@ func TestAnnouncementOfAKilledCommandIsWithdrawn(t *testing.T) {
 func TestRepeatedDrainRestoresTheArchiveCount(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 4, ArchiveCount: new(2)})
-	require.NoError(t, network.updateNodes(t.Context(), []string{"n0"}, func(entry *nodeEntry) {
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n0"}, func(entry *spec.NodeEntry) {
 		entry.State, entry.Owner = inventory.Draining, identifyExitedProcess()
 	}))
-	asked, err := network.applyAction(t.Context(), host.ActionRequest{Action: host.Drain, Names: []string{"n0"}})
-	require.NoError(t, errors.Join(err, network.waitForDepartures(t.Context(), asked)))
-	_, err = network.Drain(t.Context(), selectNames("n0"))
-	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.Archive && status.IsPresent() }), err, "n1", "n2")
+	asked, err := network.ApplyAction(t.Context(), host.ActionRequest{Action: host.Drain, Names: []string{"n0"}})
+	require.NoError(t, errors.Join(err, waitForDepartures(t.Context(), network, asked)))
+	_, err = Drain(t.Context(), network, selectNames("n0"))
+	requireNames(t, findNames(t, network, func(status inventory.NodeStatus) bool { return status.Archive && status.IsPresent() }), err, "n1", "n2")
 }
 
 func TestLeaverThatCannotBeLaunchedIsRetired(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 5})
 	applyFault(t, network, host.Kill, "n2")
-	require.NoError(t, os.Remove(network.getPath("nodes", "n2", "node.json")))
-	_, err := network.Drain(t.Context(), selectNames("n2"))
-	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.State == inventory.Drained }), err, "n2")
+	require.NoError(t, os.Remove(network.GetPath("nodes", "n2", "node.json")))
+	_, err := Drain(t.Context(), network, selectNames("n2"))
+	requireNames(t, findNames(t, network, func(status inventory.NodeStatus) bool { return status.State == inventory.Drained }), err, "n2")
 }
 
 func TestDownCancelsTheCommandsOfAnotherDirectory(t *testing.T) {
 	t.Parallel()
-	for name, runCommand := range map[string]func(*Network) ([]string, error){
-		"restart": func(network *Network) ([]string, error) {
-			return network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1"), Force: true})
+	for name, runCommand := range map[string]func(*apply.Executor) ([]string, error){
+		"restart": func(network *apply.Executor) ([]string, error) {
+			return Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1"), Force: true})
 		},
-		"add": func(network *Network) ([]string, error) { return network.Add(t.Context(), AddOptions{}) },
+		"add": func(network *apply.Executor) ([]string, error) { return Add(t.Context(), network, AddOptions{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			first := newNetwork(t)
 			startOnAgents(t, first, 2, startAgent(t, first, host.Options{}))
 			second := attachNetwork(t, first)
-			ctx, endCommand, err := second.beginCommand(t.Context())
+			ctx, endCommand, err := second.BeginCommand(t.Context())
 			require.NoError(t, err)
 			defer endCommand()
 			// Like every command, this one observes the host first. TestFirstReportCancelsOnlyACommandThatIsOlderThanTheStop covers an earlier stop.
@@ -81,10 +84,10 @@ func TestDownCancelsTheCommandsOfAnotherDirectory(t *testing.T) {
 			require.NoError(t, err)
 			interceptFirstAction(second, func() { runDown(t, first) })
 			_, err = runCommand(second)
-			require.ErrorContains(t, err, ErrNetworkStopped.Error())
+			require.ErrorContains(t, err, spec.ErrNetworkStopped.Error())
 			require.Empty(t, findNames(t, first, isRunning))
 			_, err = second.GetInventory(ctx)
-			require.ErrorIs(t, err, ErrNetworkStopped)
+			require.ErrorIs(t, err, spec.ErrNetworkStopped)
 			runUp(t, second)
 		})
 	}
@@ -95,16 +98,16 @@ func TestDownCancelsACommandThatHasNotObservedTheHost(t *testing.T) {
 	first := newNetwork(t)
 	startOnAgents(t, first, 2, startAgent(t, first, host.Options{}))
 	second := attachNetwork(t, first)
-	ctx, endCommand, err := second.beginCommand(t.Context())
+	ctx, endCommand, err := second.BeginCommand(t.Context())
 	require.NoError(t, err)
 	defer endCommand()
 	// Only ages order the command and the stop, so they must differ by more than a request can take.
-	getStopWatch(ctx).beganAt = time.Now().Add(-time.Hour)
+	spec.GetStopWatch(ctx).BeganAt = time.Now().Add(-time.Hour)
 	runDown(t, first)
-	_, err = second.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: []string{"n1"}})
-	require.ErrorContains(t, err, ErrNetworkStopped.Error())
+	_, err = second.ApplyAction(ctx, host.ActionRequest{Action: host.Start, Names: []string{"n1"}})
+	require.ErrorContains(t, err, spec.ErrNetworkStopped.Error())
 	require.Empty(t, findNames(t, first, isRunning))
 	_, err = second.GetInventory(ctx)
-	require.ErrorIs(t, err, ErrNetworkStopped)
+	require.ErrorIs(t, err, spec.ErrNetworkStopped)
 	runUp(t, second)
 }

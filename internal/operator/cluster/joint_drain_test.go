@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -41,9 +42,11 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 					}
 				}
 			}
-			_, err := network.Drain(ctx, selectNames("n1", "n2", "n3"))
+			_, err := Drain(ctx, network, selectNames("n1", "n2", "n3"))
 			// A copy starts once a holder is told to leave, or another node becomes an archive node.
-			copying := findNames(t, network, func(status NodeStatus) bool { return status.Name != "n0" && (status.Archive || status.PID == 0) })
+			copying := findNames(t, network, func(status inventory.NodeStatus) bool {
+				return status.Name != "n0" && (status.Archive || status.PID == 0)
+			})
 			require.NotEmpty(t, copying, "the drain waits for a copy that no node makes: %v", err)
 			require.NotContains(t, copying, "n3", "mocks copy no block, so the last holder must stay")
 
@@ -54,10 +57,10 @@ func TestDrainOfAllHoldersStartsACopyInAnArchiveOutage(t *testing.T) {
 	}
 }
 
-func requireDrained(t *testing.T, network *Network, names ...string) {
+func requireDrained(t *testing.T, network *apply.Executor, names ...string) {
 	t.Helper()
-	_, err := network.Drain(t.Context(), selectNames(names...))
-	requireNames(t, findNames(t, network, func(status NodeStatus) bool { return status.State == inventory.Drained }), err, names...)
+	_, err := Drain(t.Context(), network, selectNames(names...))
+	requireNames(t, findNames(t, network, func(status inventory.NodeStatus) bool { return status.State == inventory.Drained }), err, names...)
 }
 
 func TestOneDrainOfAllHoldersFinishesInAnArchiveOutage(t *testing.T) {
@@ -68,7 +71,7 @@ func TestOneDrainOfAllHoldersFinishesInAnArchiveOutage(t *testing.T) {
 		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(holder.DataDirectory, hosttest.FullHistoryFileName), nil))
 	}
 	// The link dangles until n1 is told to leave, which is when a real node has its blocks copied.
-	require.NoError(t, os.Symlink(network.getPath("nodes", "n1", nodeconfig.DrainedFileName), filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName)))
+	require.NoError(t, os.Symlink(network.GetPath("nodes", "n1", nodeconfig.DrainedFileName), filepath.Join(statuses[4].DataDirectory, hosttest.FullHistoryFileName)))
 	require.Greater(t, getStatuses(t, network)[4].Detail.HistoryFromHeight, uint64(1))
 	applyFault(t, network, host.Kill, "n0")
 	requireDrained(t, network, "n1", "n2", "n3")

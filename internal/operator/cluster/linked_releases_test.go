@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 func TestNewNetworkDoesNotReuseTheLinkedReleaseOfADeletedOne(t *testing.T) {
@@ -24,17 +26,17 @@ func TestNewNetworkDoesNotReuseTheLinkedReleaseOfADeletedOne(t *testing.T) {
 			if isLinked {
 				require.NoError(t, os.Symlink(targetDirectory, releasesPath))
 			}
-			network, err := New(directory)
+			network, err := apply.NewExecutor(directory)
 			require.NoError(t, err)
 			options := UpOptions{NodeCount: 1, AccountCount: 2, Release: "candidate", Executable: binaryPath}
 			if isLinked && program == "second" {
 				// A copy of the deleted network may still run the first binary.
-				require.ErrorContains(t, network.Create(t.Context(), options), "snownet release remove candidate")
-				require.NoError(t, network.RemoveRelease(t.Context(), "candidate"))
+				require.ErrorContains(t, Create(t.Context(), network, options), "snownet release remove candidate")
+				require.NoError(t, RemoveRelease(t.Context(), network, "candidate"))
 			}
-			require.NoError(t, network.Create(t.Context(), options))
+			require.NoError(t, Create(t.Context(), network, options))
 			stored, err := os.ReadFile(filepath.Join(releasesPath, "candidate"))
-			require.NoError(t, errors.Join(err, network.deleteNetwork(t.Context(), false)))
+			require.NoError(t, errors.Join(err, deleteNetwork(t.Context(), network, false)))
 			require.Equal(t, program, string(stored))
 		}
 	}
@@ -44,10 +46,10 @@ func TestUpRefusesAReleaseWhoseBinaryWasReplaced(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 1})
 	runDown(t, network)
 	otherPath := writeMockBinary(t, "other", "suffix")
-	require.NoError(t, errors.Join(network.AddRelease(t.Context(), "other", otherPath), os.Rename(otherPath, network.getPath("releases", host.DefaultRelease))))
-	_, err := network.Up(t.Context(), UpOptions{})
+	require.NoError(t, errors.Join(AddRelease(t.Context(), network, "other", otherPath), os.Rename(otherPath, network.GetPath("releases", host.DefaultRelease))))
+	_, err := Up(t.Context(), network, UpOptions{})
 	require.ErrorContains(t, err, "restore that binary")
-	_, err = network.Up(t.Context(), UpOptions{ToRelease: "other"})
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: "other"})
 	require.NoError(t, err)
 }
 
@@ -59,9 +61,9 @@ func TestReleaseIsBoundWhileItMayBeInUse(t *testing.T) {
 		}
 		return descriptions
 	}
-	bound := releaseBindings{{Name: "v1", SHA256: chain.Hash{1}}}
+	bound := plan.ReleaseBindings{{Name: "v1", SHA256: chain.Hash{1}}}
 	for name, test := range map[string]struct {
-		before, expected releaseBindings
+		before, expected plan.ReleaseBindings
 		hashes           []byte
 		usedRelease      string
 	}{
@@ -71,36 +73,36 @@ func TestReleaseIsBoundWhileItMayBeInUse(t *testing.T) {
 		"unknown release":   {bound, bound, []byte{2}, ""},
 		"unused":            {bound, nil, []byte{1}, "v2"},
 	} {
-		nodes := []NodeStatus{{Node: Node{State: inventory.Active}, Release: test.usedRelease}}
-		require.ElementsMatch(t, test.expected, test.before.update(describe(test.hashes...), nodes), name)
+		nodes := []inventory.NodeStatus{{Node: inventory.Node{State: inventory.Active}, Release: test.usedRelease}}
+		require.ElementsMatch(t, test.expected, test.before.Update(describe(test.hashes...), nodes), name)
 	}
 }
 
 func TestRestartAndFaultRefuseAReleaseWhoseBinaryWasReplaced(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 1})
-	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.getPath("releases", host.DefaultRelease)))
+	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.GetPath("releases", host.DefaultRelease)))
 	before, selector := getStatuses(t, network)[0], selectNames("n0")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selector})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selector})
 	require.ErrorContains(t, err, "restore that binary")
-	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Kill, Selector: selector, Duration: time.Millisecond})
+	_, err = Fault(t.Context(), network, FaultOptions{Action: host.Kill, Selector: selector, Duration: time.Millisecond})
 	require.ErrorContains(t, err, "restore that binary")
 	require.Equal(t, before.PID, getStatuses(t, network)[0].PID)
 
-	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Kill, Selector: selector})
+	_, err = Fault(t.Context(), network, FaultOptions{Action: host.Kill, Selector: selector})
 	require.NoError(t, err)
-	_, err = network.Fault(t.Context(), FaultOptions{Action: host.Start, Selector: selector})
+	_, err = Fault(t.Context(), network, FaultOptions{Action: host.Start, Selector: selector})
 	require.ErrorContains(t, err, "restore that binary")
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: selector, Release: host.DefaultRelease})
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selector, Release: host.DefaultRelease})
 	require.ErrorContains(t, err, "restore that binary")
 }
 
 func TestDrainDoesNotStartAReleaseWhoseBinaryWasReplaced(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 4})
 	applyFault(t, network, host.Kill, "n3")
-	previousOutputPath := network.getPath("nodes", "n3", "output.log.1") // The second start creates it.
+	previousOutputPath := network.GetPath("nodes", "n3", "output.log.1") // The second start creates it.
 	require.NoFileExists(t, previousOutputPath)
-	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.getPath("releases", host.DefaultRelease)))
-	_, err := network.Drain(t.Context(), selectNames("n3"))
+	require.NoError(t, os.Rename(writeMockBinary(t, "other", "suffix"), network.GetPath("releases", host.DefaultRelease)))
+	_, err := Drain(t.Context(), network, selectNames("n3"))
 	require.NoError(t, err)
 	require.NoFileExists(t, previousOutputPath, "n3 has started the replaced binary")
 }

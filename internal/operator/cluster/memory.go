@@ -5,6 +5,8 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // A validator's private memory is at most maxBaseMemoryBytes plus privateBytesPerAccount for each account.
@@ -21,7 +23,7 @@ func estimateHostMemory(accountCount, nodeCount int) uint64 {
 }
 
 // checkMemory fails if the nodes of a host that has one of the last addedCount entries exceed its memory.
-func (s *state) checkMemory(locations []location, accountCount, addedCount int) error {
+func checkMemory(s *spec.State, locations []location, accountCount, addedCount int) error {
 	counts, isExtended := newPlacer(locations, s.Nodes).countsByHost, map[string]bool{}
 	for _, entry := range s.Nodes[len(s.Nodes)-addedCount:] {
 		isExtended[entry.Host] = true
@@ -35,8 +37,8 @@ func (s *state) checkMemory(locations []location, accountCount, addedCount int) 
 		if target.host == inventory.LocalHost {
 			name = "this machine"
 		}
-		return newOptionError("%s with %d accounts would need %s of memory, but %s has %s: use fewer nodes on each host, or fewer accounts",
-			FormatNodeCount(counts[target.host]), accountCount, humanize.IBytes(required), name, humanize.IBytes(target.memoryBytes))
+		return plan.NewOptionError("%s with %d accounts would need %s of memory, but %s has %s: use fewer nodes on each host, or fewer accounts",
+			inventory.FormatNodeCount(counts[target.host]), accountCount, humanize.IBytes(required), name, humanize.IBytes(target.memoryBytes))
 	}
 	return nil
 }

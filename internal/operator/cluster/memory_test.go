@@ -4,15 +4,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestNodesThatExceedTheirHostsMemoryAreRefused(t *testing.T) {
 	locations := []location{{host: "a:1", site: "site0", memoryBytes: 3900 << 20}}
 	placeNodes := func(nodeCount, accountCount int) error {
-		var current state
-		require.NoError(t, current.placeGenesisNodes(locations, UpOptions{NodeCount: nodeCount}))
-		require.NoError(t, current.checkMemory(locations, accountCount, 0), "nodes that exist are not refused")
-		return current.checkMemory(locations, accountCount, nodeCount)
+		var current spec.State
+		require.NoError(t, placeGenesisNodes(&current, locations, UpOptions{NodeCount: nodeCount}))
+		require.NoError(t, checkMemory(&current, locations, accountCount, 0), "nodes that exist are not refused")
+		return checkMemory(&current, locations, accountCount, nodeCount)
 	}
 	require.NoError(t, placeNodes(4, 10_000_000))
 	require.NoError(t, placeNodes(2, 30_000_000))
@@ -22,7 +24,7 @@ func TestNodesThatExceedTheirHostsMemoryAreRefused(t *testing.T) {
 
 func TestUpRefusesANetworkBeyondThisMachinesMemoryBeforeItDerivesKeys(t *testing.T) {
 	network := newNetwork(t)
-	err := network.Create(t.Context(), UpOptions{NodeCount: 1000, AccountCount: maxAccountCount})
+	err := Create(t.Context(), network, UpOptions{NodeCount: 1000, AccountCount: maxAccountCount})
 	require.ErrorContains(t, err, "of memory, but this machine has")
-	require.NoFileExists(t, network.getPath(stateFileName))
+	require.NoFileExists(t, network.GetPath(spec.StateFileName))
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -22,17 +24,17 @@ func TestOnlyAMissingOrUncheckedRuleVersionStopsAnUpgrade(t *testing.T) {
 
 func TestStateOfVersion1KeepsItsReservedEpoch(t *testing.T) {
 	for fields, expectedEpoch := range map[string]uint32{`"reserved_epoch": 3`: 3, `"reserved_epoch": 3, "reserved_roster": {"epoch": 3, "members": []}`: 1} {
-		network, err := New(t.TempDir())
+		network, err := apply.NewExecutor(t.TempDir())
 		require.NoError(t, err)
-		path := network.getPath(stateFileName)
+		path := network.GetPath(spec.StateFileName)
 		require.NoError(t, statefile.Write(vfs.OS{}, path, []byte(`{"version": 1, "settings": {"announced_epoch": 1}, `+fields+`}`)))
-		require.NoError(t, network.updateState(t.Context(), func(*state) error { return nil }))
+		require.NoError(t, network.UpdateState(t.Context(), func(*spec.State) error { return nil }))
 		stored, err := statefile.ReadJSON[map[string]json.RawMessage](path)
 		require.NoError(t, err)
 		require.Equal(t, "3", string(stored["reserved_epoch"]))
-		require.ErrorIs(t, network.CheckUpgraded(), ErrNotUpgraded)
+		require.ErrorIs(t, network.CheckUpgraded(), spec.ErrNotUpgraded)
 
-		require.NoError(t, network.updateState(t.Context(), (*state).migrate))
+		require.NoError(t, network.UpdateState(t.Context(), (*spec.State).Migrate))
 		require.NoError(t, network.CheckUpgraded())
 		epoch, err := network.GetAnnouncedEpoch()
 		require.NoError(t, err)

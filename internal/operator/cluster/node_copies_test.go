@@ -5,12 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // replacedHostFixture is a network whose n1 is stopped on repaired, and whose spare has taken that machine's address.
 type replacedHostFixture struct {
-	network, staleDirectory *Network
+	network, staleDirectory *apply.Executor
 	first, repaired, spare  *testAgent
 }
 
@@ -41,7 +43,7 @@ func TestSpareKeepsItsNodesWhenTheRepairedMachineTakesItsAddress(t *testing.T) {
 	attached := attachNetwork(t, f.network)
 	runDown(t, f.network)
 	swapAddresses(t, f.repaired, f.spare)
-	for _, network := range []*Network{attached, f.staleDirectory, f.network} {
+	for _, network := range []*apply.Executor{attached, f.staleDirectory, f.network} {
 		runUp(t, network, f.listAddresses()...)
 		requireRunningNames(t, f.spare, "n1")
 		requireRunningNames(t, f.repaired)
@@ -57,7 +59,7 @@ func TestAttachWithASilentSpareListsNoSupersededCopy(t *testing.T) {
 	expectedPID := getStatuses(t, f.network)[1].PID
 	f.spare.stop()
 	attached := attachNetwork(t, f.network)
-	require.Empty(t, findNames(t, attached, func(status NodeStatus) bool { return status.Host == f.repaired.address }))
+	require.Empty(t, findNames(t, attached, func(status inventory.NodeStatus) bool { return status.Host == f.repaired.address }))
 	f.spare.serve(t)
 	runUp(t, attached)
 	require.Equal(t, expectedPID, getStatuses(t, attached)[1].PID)
@@ -67,7 +69,7 @@ func TestAttachWithASilentSpareListsNoSupersededCopy(t *testing.T) {
 func TestCopyThatNeverServedSupersedesNothing(t *testing.T) {
 	t.Parallel()
 	f := newReplacedHostFixture(t)
-	require.NoError(t, f.network.Create(t.Context(), UpOptions{}))
+	require.NoError(t, Create(t.Context(), f.network, UpOptions{}))
 	runUp(t, f.network, f.listAddresses()...)
 	requireRunningNames(t, f.repaired, "n1")
 	requireRunningNames(t, f.spare)

@@ -41,15 +41,15 @@ func TestOlderAgentCountsAsUnreachable(t *testing.T) {
 	_, recordPath := keepOnlyHostedData(t, older)
 	older.serveAPIVersion1(t)
 
-	network.progressTimeout = time.Second
-	_, err := network.Up(t.Context(), UpOptions{})
+	network.ProgressTimeout = time.Second
+	_, err := Up(t.Context(), network, UpOptions{})
 	require.ErrorContains(t, err, agent.ErrOtherAPIVersion.Error())
-	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", nil))
+	require.NoError(t, CreateRestoredNodes(t.Context(), network, "", nil))
 	require.NoFileExists(t, recordPath)
 
 	status := getStatuses(t, network)[1]
 	require.True(t, status.HostUnreachable)
 	require.False(t, status.DataLost || status.RecordMissing)
-	_, err = network.Down(t.Context(), DownOptions{})
+	_, err = Down(t.Context(), network, DownOptions{})
 	require.ErrorContains(t, err, agent.ErrOtherAPIVersion.Error())
 }

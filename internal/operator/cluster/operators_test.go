@@ -12,16 +12,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
-func attachNetwork(t *testing.T, original *Network) *Network {
+func attachNetwork(t *testing.T, original *apply.Executor) *apply.Executor {
 	t.Helper()
 	attached := newNetwork(t)
-	require.NoError(t, attached.Attach(t.Context(), original.getPath(OperatorFileName), nil))
+	require.NoError(t, Attach(t.Context(), attached, original.GetPath(spec.OperatorFileName), nil))
 	return attached
 }
 
@@ -38,8 +42,8 @@ func (i interceptingTransport) RoundTrip(request *http.Request) (*http.Response,
 }
 
 // interceptFirstAction calls run between network's next decision and the action that follows from it.
-func interceptFirstAction(network *Network, run func()) {
-	network.agentClient = &http.Client{Transport: interceptingTransport{network.agentClient.Transport, sync.OnceFunc(run)}}
+func interceptFirstAction(network *apply.Executor, run func()) {
+	network.AgentClient = &http.Client{Transport: interceptingTransport{network.AgentClient.Transport, sync.OnceFunc(run)}}
 }
 
 func TestTwoOperatorsDrainsKeepAnArchive(t *testing.T) {
@@ -48,8 +52,8 @@ func TestTwoOperatorsDrainsKeepAnArchive(t *testing.T) {
 	startOnAgents(t, first, 6, startAgent(t, first, host.Options{}))
 	second := attachNetwork(t, first)
 	var firstErr error
-	interceptFirstAction(second, func() { _, firstErr = first.Drain(t.Context(), selectNames("n0")) })
-	_, err := second.Drain(t.Context(), selectNames("n1"))
+	interceptFirstAction(second, func() { _, firstErr = Drain(t.Context(), first, selectNames("n0")) })
+	_, err := Drain(t.Context(), second, selectNames("n1"))
 	requireNames(t, findNames(t, first, holdsWholeHistory), errors.Join(firstErr, err), "n2")
 }
 
@@ -60,12 +64,12 @@ func TestTwoOperatorsRestartsKeepTheQuorum(t *testing.T) {
 	second := attachNetwork(t, first)
 	var firstErr error
 	interceptFirstAction(second, func() {
-		_, firstErr = first.Restart(cancelOnWait(t, first), RestartOptions{Selector: selectNames("n2")})
+		_, firstErr = Restart(cancelOnWait(t, first), first, plan.RestartOptions{Selector: selectNames("n2")})
 	})
-	names, err := second.Restart(t.Context(), RestartOptions{Selector: selectNames("n1")})
+	names, err := Restart(t.Context(), second, plan.RestartOptions{Selector: selectNames("n1")})
 	requireNames(t, names, err, "n1")
 	require.ErrorIs(t, firstErr, inventory.ErrQuorum)
-	names, err = first.Restart(t.Context(), RestartOptions{Selector: selectNames("n2")})
+	names, err = Restart(t.Context(), first, plan.RestartOptions{Selector: selectNames("n2")})
 	requireNames(t, names, err, "n2")
 }
 
@@ -81,10 +85,10 @@ func TestHostRefusesADrainWhoseAnnouncementHasExpired(t *testing.T) {
 			agingErr = os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour))
 		}
 	})
-	_, err := network.Drain(t.Context(), selectNames("n1"))
+	_, err := Drain(t.Context(), network, selectNames("n1"))
 	require.NoError(t, agingErr)
 	requireErrorText(t, err, "run it again")
-	names, err := network.Drain(t.Context(), selectNames("n1"))
+	names, err := Drain(t.Context(), network, selectNames("n1"))
 	requireNames(t, names, err, "n1")
 }
 
@@ -95,10 +99,10 @@ func TestHostRemovalDrainsAnotherOperatorsNodes(t *testing.T) {
 	startOnAgents(t, first, 3, kept)
 	startOnAgents(t, first, 3, kept, removed)
 	second := attachNetwork(t, first)
-	_, addErr := second.Add(t.Context(), AddOptions{Archive: true})
-	_, drainErr := second.Drain(t.Context(), selectNames("n0"))
+	_, addErr := Add(t.Context(), second, AddOptions{Archive: true})
+	_, drainErr := Drain(t.Context(), second, selectNames("n0"))
 	require.NoError(t, errors.Join(addErr, drainErr))
-	result, err := first.RemoveHosts(t.Context(), []string{removed.address}, false)
+	result, err := RemoveHosts(t.Context(), first, []string{removed.address}, false)
 	requireNames(t, result.Nodes, err, "n1003")
 	requireNames(t, findNames(t, first, holdsWholeHistory), nil, "n1")
 }
@@ -108,12 +112,12 @@ func TestDownAndUpCoverAnotherOperatorsNodes(t *testing.T) {
 	adder := newNetwork(t)
 	startOnAgents(t, adder, 1, startAgent(t, adder, host.Options{}), startAgent(t, adder, host.Options{}))
 	stopper, starter := attachNetwork(t, adder), attachNetwork(t, adder)
-	_, err := adder.Add(t.Context(), AddOptions{Count: 2})
+	_, err := Add(t.Context(), adder, AddOptions{Count: 2})
 	require.NoError(t, err)
-	stopped, err := stopper.Down(t.Context(), DownOptions{})
+	stopped, err := Down(t.Context(), stopper, DownOptions{})
 	requireNames(t, stopped, err, "n0", "n1", "n2")
 	require.Empty(t, findNames(t, adder, isRunning))
-	_, err = starter.Up(t.Context(), UpOptions{})
+	_, err = Up(t.Context(), starter, UpOptions{})
 	requireNames(t, findNames(t, adder, isRunning), err, "n0", "n1", "n2")
 }
 
@@ -124,16 +128,16 @@ func TestSilentHostWithoutListedNodesMayHoldTheArchive(t *testing.T) {
 	startOnAgents(t, original, 2, silent, startAgent(t, original, host.Options{}))
 	silent.stop()
 	attached := attachNetwork(t, original)
-	var report *Report
+	var report *observe.Report
 	clocktest.WaitUntil(t, hosttest.WaitTimeout, "n1 answers", func() bool {
 		var err error
-		report, err = attached.GetStatus(t.Context(), Selector{})
+		report, err = attached.GetStatus(t.Context(), plan.Selector{})
 		return err == nil && report.AcceptedHeight > 0
 	})
 	require.Contains(t, report.UnreachableHosts, silent.address)
 	require.Contains(t, report.Findings[0], silent.address+" may")
-	_, err := attached.RemoveHosts(t.Context(), []string{silent.address}, false)
+	_, err := RemoveHosts(t.Context(), attached, []string{silent.address}, false)
 	require.ErrorIs(t, err, inventory.ErrHistory)
-	_, err = attached.Down(t.Context(), DownOptions{})
+	_, err = Down(t.Context(), attached, DownOptions{})
 	requireErrorText(t, err, "others may still run: host "+silent.address)
 }

@@ -11,6 +11,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/storage/history"
@@ -65,7 +67,7 @@ type UpOptions struct {
 	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
 	HostAddresses []string
 	// Origin, if set, replaces the fields that describe a genesis: the network continues a backup.
-	Origin *Origin
+	Origin *spec.Origin
 	// MinReady is the share of the nodes that must serve for Up to succeed. By default it is
 	// DefaultMinReady, and the others may be slow or unreachable, but must not have failed.
 	MinReady float64
@@ -76,7 +78,7 @@ func (o UpOptions) Validate() error {
 	var violations []error
 	require := func(holds bool, format string, arguments ...any) {
 		if !holds {
-			violations = append(violations, newOptionError(format, arguments...))
+			violations = append(violations, plan.NewOptionError(format, arguments...))
 		}
 	}
 	require(o.NodeCount >= 0 && o.NodeCount <= chain.MaxRosterSize, "node count %d must be 1 to %d", o.NodeCount, chain.MaxRosterSize)
@@ -108,24 +110,24 @@ func (o UpOptions) ValidateForCreation() error {
 	nodeCount, siteCount := cmp.Or(o.NodeCount, DefaultNodeCount), o.GetSiteCount()
 	// Unlike an existing genesis, a new one may not have parameters that Upgrade replaces.
 	if err := o.mergeParameters(chain.DefaultParameters()).Validate(); err != nil {
-		return OptionError{err}
+		return plan.OptionError{Cause: err}
 	}
 	if err := snow.CheckSafety(o.chooseGenesisParameters(), nodeCount); err != nil {
-		return OptionError{err}
+		return plan.OptionError{Cause: err}
 	}
 	if o.ArchiveCount != nil && *o.ArchiveCount > nodeCount {
-		return newOptionError("archive count %d exceeds the node count %d", *o.ArchiveCount, nodeCount)
+		return plan.NewOptionError("archive count %d exceeds the node count %d", *o.ArchiveCount, nodeCount)
 	}
-	if valueCount, pairCount := len(o.SiteRoundTrips), len(listSitePairs(siteCount)); valueCount > 0 && (pairCount == 0 || valueCount != 1 && valueCount != pairCount) {
-		return newOptionError("%d site round trips do not fit %d sites: give one for each of their %d pairs, or one for all", valueCount, siteCount, pairCount)
+	if valueCount, pairCount := len(o.SiteRoundTrips), len(spec.ListSitePairs(siteCount)); valueCount > 0 && (pairCount == 0 || valueCount != 1 && valueCount != pairCount) {
+		return plan.NewOptionError("%d site round trips do not fit %d sites: give one for each of their %d pairs, or one for all", valueCount, siteCount, pairCount)
 	}
 	if o.ClientAccounts.GetEnd() > o.GetAccountCount() {
-		return newOptionError("client accounts %s do not all exist; indexes run from 0 to %d", o.ClientAccounts, o.GetAccountCount()-1)
+		return plan.NewOptionError("client accounts %s do not all exist; indexes run from 0 to %d", o.ClientAccounts, o.GetAccountCount()-1)
 	}
 	var supply, carry uint64
 	for index := range uint32(o.GetAccountCount()) {
 		if supply, carry = bits.Add64(supply, o.getOpeningBalance(index), 0); carry != 0 {
-			return newOptionError("the opening balances of accounts 0 to %d add up to more than 2^64-1", index)
+			return plan.NewOptionError("the opening balances of accounts 0 to %d add up to more than 2^64-1", index)
 		}
 	}
 	return nil

@@ -8,19 +8,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 )
 
 // runDuringTimedFault calls run while n0 has a fault with a duration, and then ends that fault.
-func runDuringTimedFault(t *testing.T, network *Network, action host.Action, run func()) {
-	timed, err := Open(network.directory)
+func runDuringTimedFault(t *testing.T, network *apply.Executor, action host.Action, run func()) {
+	timed, err := apply.OpenExecutor(network.GetDirectory())
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	// The first progress message follows the fault.
 	runOnce := sync.OnceFunc(func() { run(); cancel() })
 	timed.ReportProgress = func(string, ...any) { runOnce() }
-	_, err = timed.Fault(ctx, FaultOptions{Action: action, Selector: selectNames("n0"), Duration: time.Hour})
+	_, err = Fault(ctx, timed, FaultOptions{Action: action, Selector: selectNames("n0"), Duration: time.Hour})
 	require.ErrorIs(t, err, context.Canceled)
 }
 

@@ -3,13 +3,17 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // location is where a node can be created. A one-machine network has one in each site.
@@ -22,12 +26,12 @@ type location struct {
 // surveyHosts describes every host, and returns the locations that can run release and the
 // reason why each other host cannot. It updates current with the sites of hosts that answer for the
 // first time, and with the settings that another operator's directory has changed.
-func (n *Network) surveyHosts(ctx context.Context, current *state, release string) ([]location, map[string]error) {
-	descriptions, failures := describeHosts(ctx, n.groupAllHosts(current))
+func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.State, release string) ([]location, map[string]error) {
+	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
 	_, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {
 		description, answered := descriptions[address]
-		switch bindingErr := current.Releases.checkHost(description, release); {
+		switch bindingErr := current.Releases.CheckHost(description, release); {
 		case !answered || description.LoadOnly:
 			return false
 		case address != inventory.LocalHost && !description.GenesisHash.IsZero() && description.GenesisHash != current.GenesisHash:
@@ -41,7 +45,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 	}
 	var locations []location
 	if len(current.Hosts) == 0 && canRun(inventory.LocalHost) {
-		locations = mapSlice(current.Settings.Sites, func(site string) location {
+		locations = collections.Map(current.Settings.Sites, func(site string) location {
 			return location{inventory.LocalHost, site, descriptions[inventory.LocalHost].MemoryBytes}
 		})
 	}
@@ -52,7 +56,7 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 			record.ID = description.ID
 			record.Site, record.LoadOnly = cmp.Or(description.Site, record.Site, unnamedSite), description.LoadOnly
 			if description.GenesisHash == current.GenesisHash {
-				current.Settings.mergeChanges(decodeSettings(description))
+				current.Settings.MergeChanges(spec.DecodeSettings(description))
 			}
 		}
 		if canRun(record.Address) {
@@ -62,19 +66,13 @@ func (n *Network) surveyHosts(ctx context.Context, current *state, release strin
 	return locations, failures
 }
 
-// decodeSettings returns a host's copy of the settings, or the zero value if it has none.
-func decodeSettings(description host.Description) (decoded settings) {
-	_ = json.Unmarshal(description.Settings, &decoded)
-	return decoded
-}
-
 // newPlacementError explains why no location is available.
 func newPlacementError(site string, failures map[string]error) error {
 	err := errors.New("no host can take a node")
 	if site != "" {
 		err = fmt.Errorf("no host in site %q can take a node", site)
 	}
-	return errors.Join(err, joinHostFailures(failures))
+	return errors.Join(err, plan.JoinHostFailures(failures))
 }
 
 // placer spreads nodes evenly over hosts, and among equal hosts over sites.
@@ -84,7 +82,7 @@ type placer struct {
 }
 
 // newPlacer counts the nodes that occupy a host now.
-func newPlacer(locations []location, entries []nodeEntry) *placer {
+func newPlacer(locations []location, entries []spec.NodeEntry) *placer {
 	placer := &placer{locations: locations, countsByHost: map[string]int{}, countsBySite: map[string]int{}}
 	for _, entry := range entries {
 		if entry.State == inventory.Creating || entry.State == inventory.Active {
@@ -97,7 +95,7 @@ func newPlacer(locations []location, entries []nodeEntry) *placer {
 
 // placeNode returns the least occupied location in site, or in any site if site is empty.
 func (p *placer) placeNode(site string) (location, bool) {
-	candidates := filterSlice(p.locations, func(candidate location) bool { return site == "" || candidate.site == site })
+	candidates := collections.Filter(p.locations, func(candidate location) bool { return site == "" || candidate.site == site })
 	if len(candidates) == 0 {
 		return location{}, false
 	}
@@ -110,7 +108,7 @@ func (p *placer) placeNode(site string) (location, bool) {
 }
 
 // assignArchives marks archiveCount of entries as archive nodes, evenly over their sites.
-func assignArchives(entries []nodeEntry, archiveCount int) {
+func assignArchives(entries []spec.NodeEntry, archiveCount int) {
 	countsBySite := map[string]int{}
 	for perSiteLimit := 1; archiveCount > 0 && perSiteLimit <= len(entries); perSiteLimit++ {
 		for index := range entries {

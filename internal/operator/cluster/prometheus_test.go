@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
@@ -19,7 +20,7 @@ func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.
 	attached := attachNetwork(t, network)
 
 	findEmptyTarget := func() error {
-		report, err := attached.GetStatus(t.Context(), Selector{})
+		report, err := attached.GetStatus(t.Context(), plan.Selector{})
 		require.NoError(t, err)
 		require.Len(t, report.Nodes, 2)
 		for _, target := range report.ListPrometheusTargets() {
@@ -30,6 +31,6 @@ func TestPrometheusTargetsHaveAddressesAfterAttachListsARestoredNode(t *testing.
 		return nil
 	}
 	require.NoError(t, findEmptyTarget())
-	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
+	require.NoError(t, CreateRestoredNodes(t.Context(), attached, "", nil))
 	require.NoError(t, findEmptyTarget())
 }

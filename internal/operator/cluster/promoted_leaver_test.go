@@ -19,7 +19,7 @@ type announcementInterceptor struct {
 func (i announcementInterceptor) RoundTrip(request *http.Request) (*http.Response, error) {
 	if strings.HasSuffix(request.URL.Path, host.AnnounceDeletionTask.Name) {
 		i.beforeAnnouncement()
-		request = request.WithContext(context.WithoutCancel(request.Context())) // beforeAnnouncement may outlast queryTimeout.
+		request = request.WithContext(context.WithoutCancel(request.Context())) // beforeAnnouncement may outlast QueryTimeout.
 	}
 	return i.RoundTripper.RoundTrip(request)
 }
@@ -30,9 +30,9 @@ func TestLeaverPromotedBeforeItsAnnouncementGetsASuccessor(t *testing.T) {
 	startOnAgents(t, first, 6, startAgent(t, first, host.Options{}))
 	second := attachNetwork(t, first)
 	var firstErr error
-	second.agentClient = &http.Client{Transport: announcementInterceptor{second.agentClient.Transport, sync.OnceFunc(func() {
-		_, firstErr = first.Drain(t.Context(), selectNames("n0")) // This promotes n1.
+	second.AgentClient = &http.Client{Transport: announcementInterceptor{second.AgentClient.Transport, sync.OnceFunc(func() {
+		_, firstErr = Drain(t.Context(), first, selectNames("n0")) // This promotes n1.
 	})}}
-	_, err := second.Drain(t.Context(), selectNames("n1"))
+	_, err := Drain(t.Context(), second, selectNames("n1"))
 	requireNames(t, findNames(t, first, holdsWholeHistory), errors.Join(firstErr, err), "n2")
 }

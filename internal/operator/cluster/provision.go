@@ -8,8 +8,12 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // provisioning holds the optional inputs of new nodes.
@@ -24,35 +28,35 @@ type provisioning struct {
 //
 // A host that failed may still have written a genesis validator's key. That copy never runs,
 // because creating a node does not start it, and later calls name only the node's current host.
-func (n *Network) provisionNodes(ctx context.Context, names []string, locations []location, inputs provisioning) error {
+func provisionNodes(ctx context.Context, network *apply.Executor, names []string, locations []location, inputs provisioning) error {
 	allFailures := map[string]error{}
 	for {
-		var current *state
-		var pending []nodeEntry
-		err := n.updateState(ctx, func(latest *state) (err error) {
+		var current *spec.State
+		var pending []spec.NodeEntry
+		err := network.UpdateState(ctx, func(latest *spec.State) (err error) {
 			current = latest
-			pending, err = latest.relocateNodes(names, locations, allFailures)
+			pending, err = relocateNodes(latest, names, locations, allFailures)
 			return err
 		})
 		if err != nil || len(pending) == 0 {
 			return err
 		}
-		created, failures, err := n.createOnHosts(ctx, current, pending, inputs)
-		if err := errors.Join(err, n.activateNodes(ctx, created), context.Cause(ctx)); err != nil {
+		created, failures, err := createOnHosts(ctx, network, current, pending, inputs)
+		if err := errors.Join(err, activateNodes(ctx, network, created), context.Cause(ctx)); err != nil {
 			return err
 		}
-		n.reportHostFailures(failures)
+		network.ReportHostFailures(failures)
 		maps.Copy(allFailures, failures)
-		locations = filterSlice(locations, func(candidate location) bool { return failures[candidate.host] == nil })
+		locations = collections.Filter(locations, func(candidate location) bool { return failures[candidate.host] == nil })
 	}
 }
 
 // relocateNodes returns those named nodes that are Creating, after moving each one whose host is
 // not among locations.
-func (s *state) relocateNodes(names []string, locations []location, failures map[string]error) ([]nodeEntry, error) {
+func relocateNodes(s *spec.State, names []string, locations []location, failures map[string]error) ([]spec.NodeEntry, error) {
 	placer := newPlacer(locations, s.Nodes)
-	var pending []nodeEntry
-	for _, entry := range s.findEntries(names) {
+	var pending []spec.NodeEntry
+	for _, entry := range s.FindEntries(names) {
 		if entry.State != inventory.Creating {
 			continue
 		}
@@ -69,8 +73,8 @@ func (s *state) relocateNodes(names []string, locations []location, failures map
 }
 
 // createOnHosts returns the nodes that each host created, and the hosts that failed.
-func (n *Network) createOnHosts(ctx context.Context, current *state, entries []nodeEntry, inputs provisioning) (map[string][]host.NodeInfo, map[string]error, error) {
-	genesis, err := n.GetGenesis()
+func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.State, entries []spec.NodeEntry, inputs provisioning) (map[string][]host.NodeInfo, map[string]error, error) {
+	genesis, err := network.GetGenesis()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,14 +82,14 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 	if err != nil {
 		return nil, nil, err
 	}
-	group, _ := n.groupByHost(current, mapSlice(entries, func(entry nodeEntry) Node { return entry.Node }))
+	group, _ := network.GroupByHost(current, collections.Map(entries, func(entry spec.NodeEntry) inventory.Node { return entry.Node }))
 	failures := map[string]error{}
 	dropFailedHosts := func(stepFailures map[string]error) {
 		maps.Copy(failures, stepFailures)
-		group.addresses = filterSlice(group.addresses, func(address string) bool { return failures[address] == nil })
+		group.Addresses = collections.Filter(group.Addresses, func(address string) bool { return failures[address] == nil })
 	}
 
-	hasAccounts, installFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, _ string, target host.Host) (bool, error) {
+	hasAccounts, installFailures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, _ string, target host.Host) (bool, error) {
 		description, err := target.Describe(ctx)
 		if err == nil && description.GenesisHash != genesis.Hash {
 			err = target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encodedSettings})
@@ -93,23 +97,23 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 		return description.HasAccounts, err
 	})
 	dropFailedHosts(installFailures)
-	holders := filterSlice(group.addresses, func(address string) bool { return hasAccounts[address] })
+	holders := collections.Filter(group.Addresses, func(address string) bool { return hasAccounts[address] })
 	receivers := group
-	receivers.addresses = filterSlice(group.addresses, func(address string) bool { return !hasAccounts[address] })
-	dropFailedHosts(distributeFile(ctx, receivers, holders,
-		host.File{Kind: host.AccountsFile, Hash: genesis.AccountsHash}, n.getPath(host.GenesisDirectoryName, chain.AccountsFileName)))
+	receivers.Addresses = collections.Filter(group.Addresses, func(address string) bool { return !hasAccounts[address] })
+	dropFailedHosts(apply.DistributeFile(ctx, receivers, holders,
+		host.File{Kind: host.AccountsFile, Hash: genesis.AccountsHash}, network.GetPath(host.GenesisDirectoryName, chain.AccountsFileName)))
 	if inputs.snapshotPath != "" {
-		dropFailedHosts(distributeFile(ctx, group, nil, host.File{Kind: host.SnapshotFile, Hash: inputs.snapshotHash}, inputs.snapshotPath))
+		dropFailedHosts(apply.DistributeFile(ctx, group, nil, host.File{Kind: host.SnapshotFile, Hash: inputs.snapshotHash}, inputs.snapshotPath))
 	}
 
-	created, createFailures := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeInfo, error) {
-		specs := mapSlice(filterSlice(entries, func(entry nodeEntry) bool { return entry.Host == address }), func(entry nodeEntry) host.NodeSpec {
+	created, createFailures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeInfo, error) {
+		specs := collections.Map(collections.Filter(entries, func(entry spec.NodeEntry) bool { return entry.Host == address }), func(entry spec.NodeEntry) host.NodeSpec {
 			return host.NodeSpec{Name: entry.Name, Site: entry.Site, Release: entry.FirstRelease, Archive: entry.Archive, GenesisID: entry.GenesisID}
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
 			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores,
 			RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
-			EmulatedRoundTripMs: current.Settings.buildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
+			EmulatedRoundTripMs: current.Settings.BuildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
 		})
 	})
 	dropFailedHosts(createFailures)
@@ -117,9 +121,9 @@ func (n *Network) createOnHosts(ctx context.Context, current *state, entries []n
 }
 
 // activateNodes applies recordCreation to the created nodes, and makes them Active.
-func (n *Network) activateNodes(ctx context.Context, createdByHost map[string][]host.NodeInfo) error {
-	return n.updateState(ctx, func(latest *state) error {
-		for _, entry := range latest.recordCreation(slices.Concat(slices.Collect(maps.Values(createdByHost))...)) {
+func activateNodes(ctx context.Context, network *apply.Executor, createdByHost map[string][]host.NodeInfo) error {
+	return network.UpdateState(ctx, func(latest *spec.State) error {
+		for _, entry := range recordCreation(latest, slices.Concat(slices.Collect(maps.Values(createdByHost))...)) {
 			entry.State = inventory.Active
 		}
 		return nil
@@ -127,12 +131,12 @@ func (n *Network) activateNodes(ctx context.Context, createdByHost map[string][]
 }
 
 // recordCreation stores the addresses and instances of created, forgets their genesis keys, and returns their entries.
-func (s *state) recordCreation(created []host.NodeInfo) []*nodeEntry {
+func recordCreation(s *spec.State, created []host.NodeInfo) []*spec.NodeEntry {
 	infosByName := map[string]host.NodeInfo{}
 	for _, info := range created {
 		infosByName[info.Name] = info
 	}
-	entries := s.findEntries(slices.Collect(maps.Keys(infosByName)))
+	entries := s.FindEntries(slices.Collect(maps.Keys(infosByName)))
 	for _, entry := range entries {
 		info := infosByName[entry.Name]
 		entry.APIURL, entry.PeerAddress, entry.DataDirectory = info.APIURL, info.PeerAddress, info.DataDirectory

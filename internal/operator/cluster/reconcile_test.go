@@ -13,6 +13,9 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 func TestHostIsTakenBackAtANewAddress(t *testing.T) {
@@ -32,12 +35,12 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 		restarted.serve(t)
 	}
 	addresses := []string{first.address, moved.address, movedWithoutNodes.address}
-	_, err = network.Up(t.Context(), UpOptions{HostAddresses: addresses})
+	_, err = Up(t.Context(), network, UpOptions{HostAddresses: addresses})
 	require.NoError(t, err)
 
 	hosts, err := network.ListHosts()
 	require.NoError(t, err)
-	require.Equal(t, addresses, mapSlice(hosts, func(record inventory.HostRecord) string { return record.Address }))
+	require.Equal(t, addresses, collections.Map(hosts, func(record inventory.HostRecord) string { return record.Address }))
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	status := getStatuses(t, network)[1]
@@ -45,22 +48,22 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	require.Equal(t, status.Node, nodes[1])
 
 	_, port, _ := net.SplitHostPort(first.address)
-	_, err = network.Up(t.Context(), UpOptions{HostAddresses: []string{"localhost:" + port}})
+	_, err = Up(t.Context(), network, UpOptions{HostAddresses: []string{"localhost:" + port}})
 	requireErrorText(t, err, "the same host ID")
 }
 
 func TestHostsThatSwapAddressesKeepTheirNodes(t *testing.T) {
-	current := &state{
+	current := &spec.State{
 		Hosts: []inventory.HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}, {Address: "c:1"}, {ID: "D", Address: "d:1"}},
-		Nodes: []nodeEntry{{Node: Node{Name: "n0", Host: "a:1"}}, {Node: Node{Name: "n1", Host: "c:1"}}, {Node: Node{Name: "n2", Host: "d:1"}}},
+		Nodes: []spec.NodeEntry{{Node: inventory.Node{Name: "n0", Host: "a:1"}}, {Node: inventory.Node{Name: "n1", Host: "c:1"}}, {Node: inventory.Node{Name: "n2", Host: "d:1"}}},
 	}
-	moves, err := current.findMoves(map[string]hostAnswer{
+	moves, err := findMoves(current, map[string]observe.HostAnswer{
 		"a:1": {Description: host.Description{ID: "B"}}, "b:1": {Description: host.Description{ID: "A"}},
-		"d:1": {host.Description{ID: "C"}, []host.NodeStatus{{NodeInfo: host.NodeInfo{Name: "n1"}, WasStarted: true}}},
+		"d:1": {Description: host.Description{ID: "C"}, Nodes: []host.NodeStatus{{NodeInfo: host.NodeInfo{Name: "n1"}, WasStarted: true}}},
 	})
 	require.NoError(t, err)
-	current.applyMoves(moves)
-	require.Equal(t, []string{"b:1", "d:1", "d.invalid:7400"}, mapSlice(current.Nodes, func(entry nodeEntry) string { return entry.Host }))
+	applyMoves(current, moves)
+	require.Equal(t, []string{"b:1", "d:1", "d.invalid:7400"}, collections.Map(current.Nodes, func(entry spec.NodeEntry) string { return entry.Host }))
 }
 
 func TestHostThatReturnsEmptyIsTakenBack(t *testing.T) {
@@ -73,13 +76,13 @@ func TestHostThatReturnsEmptyIsTakenBack(t *testing.T) {
 	emptied.options.RootDirectory = t.TempDir()
 	emptied.serve(t)
 	t.Cleanup(func() { require.NoError(t, host.NewLocal(emptied.options).Uninstall(context.Background())) })
-	_, err := network.Up(t.Context(), UpOptions{})
+	_, err := Up(t.Context(), network, UpOptions{})
 	requireErrorText(t, err, "n1, which still runs")
 
 	require.NoError(t, previous.Uninstall(t.Context()))
-	_, err = network.Up(t.Context(), UpOptions{})
+	_, err = Up(t.Context(), network, UpOptions{})
 	require.NoError(t, err)
-	require.Equal(t, []string{"n0", "n1"}, findNames(t, network, NodeStatus.IsServing))
+	require.Equal(t, []string{"n0", "n1"}, findNames(t, network, inventory.NodeStatus.IsServing))
 }
 
 func TestUpNamesWhyALostNodeCannotBeCreatedAgain(t *testing.T) {
@@ -87,17 +90,17 @@ func TestUpNamesWhyALostNodeCannotBeCreatedAgain(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	_, err := network.Down(t.Context(), DownOptions{})
+	_, err := Down(t.Context(), network, DownOptions{})
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(started.options.RootDirectory))
-	_, err = network.Up(t.Context(), UpOptions{})
+	_, err = Up(t.Context(), network, UpOptions{})
 	requireErrorText(t, err, `the host cannot create it again: release "default" is not on the host`)
 }
 
 func TestStatusSaysWhatToDoAboutASilentHost(t *testing.T) {
-	statuses := []NodeStatus{{Node: Node{Name: "n0", Host: "a.example:7400", State: inventory.Active}, HostUnreachable: true}}
-	report := buildReport(statuses)
-	report.addDiagnosis(inventory.Inventory{Nodes: statuses})
+	statuses := []inventory.NodeStatus{{Node: inventory.Node{Name: "n0", Host: "a.example:7400", State: inventory.Active}, HostUnreachable: true}}
+	report := observe.BuildReport(statuses)
+	report.AddDiagnosis(inventory.Inventory{Nodes: statuses})
 	require.Len(t, report.Findings, 1)
 	require.Regexp(t, "a.example:7400.*snownet up --hosts", report.Findings[0])
 	require.NotRegexp(t, "remove|recover", report.Findings[0]+report.Advice)
@@ -108,12 +111,12 @@ func TestOperatorFileOfAnEarlierNetworkIsRefused(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	earlierPath := t.TempDir() + "/" + OperatorFileName
-	require.NoError(t, os.Rename(network.getPath(OperatorFileName), earlierPath))
-	_, err := network.Down(t.Context(), DownOptions{Delete: true})
+	earlierPath := t.TempDir() + "/" + spec.OperatorFileName
+	require.NoError(t, os.Rename(network.GetPath(spec.OperatorFileName), earlierPath))
+	_, err := Down(t.Context(), network, DownOptions{Delete: true})
 	require.NoError(t, err)
 	startOnAgents(t, network, 1, started)
-	requireErrorText(t, newNetwork(t).Attach(t.Context(), earlierPath, nil), "an earlier network")
+	requireErrorText(t, Attach(t.Context(), newNetwork(t), earlierPath, nil), "an earlier network")
 }
 
 func TestHostsFileIsReadAsPeopleSaveIt(t *testing.T) {
@@ -121,11 +124,11 @@ func TestHostsFileIsReadAsPeopleSaveIt(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 	require.NoError(t, err)
 	for _, input := range []string{text, utf16} {
-		addresses, err := parseHosts(strings.NewReader(input))
+		addresses, err := spec.ParseHosts(strings.NewReader(input))
 		requireNames(t, addresses, err, "a.example:7400", "[::1]:7400")
 	}
 	for input, expected := range map[string]string{utf16[2:]: "save it as UTF-8", "a\nA": "repeats", "a,b": "line 1"} {
-		_, err := parseHosts(strings.NewReader(input))
+		_, err := spec.ParseHosts(strings.NewReader(input))
 		requireErrorText(t, err, expected)
 	}
 }
@@ -135,9 +138,9 @@ func TestLostStateFileOrphansNoNode(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	expected, err := network.ListNodes()
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(network.getPath(stateFileName)))
+	require.NoError(t, os.Remove(network.GetPath(spec.StateFileName)))
 	requireErrorText(t, network.CheckExists(), "its nodes may be running")
-	stopped, err := network.Down(t.Context(), DownOptions{})
+	stopped, err := Down(t.Context(), network, DownOptions{})
 	requireNames(t, stopped, err, "n0", "n1")
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
@@ -149,9 +152,9 @@ func TestNodeDirectoryOfAnotherNetworkIsNamed(t *testing.T) {
 	network, other := startNetwork(t, UpOptions{NodeCount: 1}), startNetwork(t, UpOptions{NodeCount: 1})
 	applyFault(t, network, host.Kill, "n0")
 	applyFault(t, other, host.Kill, "n0")
-	require.NoError(t, hosttest.RemoveNodeFiles(network.directory, "n0"))
-	require.NoError(t, os.CopyFS(network.getPath("nodes", "n0"), os.DirFS(other.getPath("nodes", "n0"))))
-	_, err := network.Fault(t.Context(), FaultOptions{Action: host.Start, Selector: selectNames("n0")})
+	require.NoError(t, hosttest.RemoveNodeFiles(network.GetDirectory(), "n0"))
+	require.NoError(t, os.CopyFS(network.GetPath("nodes", "n0"), os.DirFS(other.GetPath("nodes", "n0"))))
+	_, err := Fault(t.Context(), network, FaultOptions{Action: host.Start, Selector: selectNames("n0")})
 	requireErrorText(t, err, "belongs to another network")
 	require.Contains(t, getStatuses(t, network)[0].Reason, "belongs to another network")
 }

@@ -2,88 +2,56 @@ package cluster
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
-
-// releaseID identifies a binary. A name alone does not, because it can be removed and added again.
-type releaseID struct {
-	Name   string     `json:"name"`
-	SHA256 chain.Hash `json:"sha256"`
-}
-
-// releaseHistory tells a rollback from an upgrade. Its elements are never modified.
-type releaseHistory []releaseID
-
-// establishRelease returns the history that ends with release.
-func (h releaseHistory) establishRelease(release releaseID) releaseHistory {
-	if index := slices.Index(h, release); index >= 0 {
-		return h[:index+1]
-	}
-	return append(slices.Clip(h), release)
-}
-
-// isRollback reports whether target is established, and source is not or was established after it.
-func (h releaseHistory) isRollback(source, target releaseID) bool {
-	index := slices.Index(h, target)
-	return index >= 0 && !slices.Contains(h[:index], source)
-}
 
 // classifyReleaseChange reports whether moving nodes to the target release is a rollback for each of
 // them. It first records the release that a quorum has now, if there is one.
-func (n *Network) classifyReleaseChange(ctx context.Context, nodes []NodeStatus, target string) (isRollback bool, err error) {
+func classifyReleaseChange(ctx context.Context, network *apply.Executor, nodes []inventory.NodeStatus, target string) (isRollback bool, err error) {
 	if target == "" {
 		return false, nil
 	}
-	_, descriptions, allNodes, err := n.surveyReleases(ctx)
+	_, descriptions, allNodes, err := network.SurveyReleases(ctx)
 	if err != nil {
 		return false, err
 	}
-	observed, err := n.buildReleaseInventory(ctx, allNodes)
+	observed, err := buildReleaseInventory(ctx, network, allNodes)
 	if err != nil {
 		return false, err
 	}
-	findRelease := func(name string) (releaseID, time.Time) {
+	findRelease := func(name string) (plan.ReleaseID, time.Time) {
 		common, _ := host.CheckRelease(descriptions, name)
-		return releaseID{name, common.SHA256}, common.AddedAt
+		return plan.ReleaseID{Name: name, SHA256: common.SHA256}, common.AddedAt
 	}
-	var history releaseHistory
-	err = n.updateState(ctx, func(current *state) error {
+	var history plan.ReleaseHistory
+	err = network.UpdateState(ctx, func(current *spec.State) error {
 		first, firstAddedAt := findRelease(current.Settings.FirstRelease)
-		common, commonAddedAt := findRelease(findQuorumRelease(observed))
+		common, commonAddedAt := findRelease(plan.FindQuorumRelease(observed))
 		hasQuorum := common.Name != ""
 		// If the first release's name was added after a quorum's release, it may name another binary by now.
 		if history = current.EstablishedReleases; len(history) == 0 && (!hasQuorum || firstAddedAt.Before(commonAddedAt)) {
-			history = releaseHistory{first}
+			history = plan.ReleaseHistory{first}
 		}
 		if hasQuorum {
-			history = history.establishRelease(common)
+			history = history.EstablishRelease(common)
 		}
-		if current.EstablishedReleases = history; len(filterByRelease(allNodes, current.RejectedRelease)) == 0 {
+		if current.EstablishedReleases = history; len(plan.FilterByRelease(allNodes, current.RejectedRelease)) == 0 {
 			current.RejectedRelease = ""
 		}
 		return nil
 	})
 	targetID, _ := findRelease(target)
 	isRollback = err == nil
-	for name := range buildSet(mapSlice(nodes, func(status NodeStatus) string { return status.Release })) {
+	for name := range collections.BuildSet(collections.Map(nodes, func(status inventory.NodeStatus) string { return status.Release })) {
 		source, _ := findRelease(name)
-		isRollback = isRollback && history.isRollback(source, targetID)
+		isRollback = isRollback && history.IsRollback(source, targetID)
 	}
 	return isRollback, err
-}
-
-// newDisagreementError returns the refusal to move more nodes to release, which is no rollback.
-func newDisagreementError(current inventory.Inventory, release string) error {
-	return fmt.Errorf("%w, and moving more nodes would let release %s decide. Roll back with 'snownet restart --release NEW --to-release PREVIOUS', "+
-		"or run 'snownet restart --all --to-release %[2]s --force' if it is the correct one%s", ErrDisagreement, release, describeOutliers(current.Filter(hasDisagreement)))
-}
-
-func hasDisagreement(status NodeStatus) bool {
-	return status.Detail != nil && status.Detail.Disagreement != nil
 }

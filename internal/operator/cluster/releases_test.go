@@ -14,6 +14,9 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // writeMockBinary returns the path of a copy of the mock validator, with suffix appended to its contents.
@@ -49,41 +52,43 @@ func TestReleaseNameMeansOneBinaryOnAllHosts(t *testing.T) {
 	require.Equal(t, []string{agents[0].address}, releases[1].DifferingHosts)
 	require.Equal(t, releases[0].SHA256, releases[1].SHA256)
 
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "v2"})
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: "v2"})
 	requireErrorText(t, err, agents[0].address)
 	requireErrorText(t, err, "SHA-256")
-	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release == "v2" }))
-	_, err = network.Add(t.Context(), AddOptions{Count: 3, Release: "v2"})
+	require.Empty(t, findNames(t, network, func(status inventory.NodeStatus) bool { return status.Release == "v2" }))
+	_, err = Add(t.Context(), network, AddOptions{Count: 3, Release: "v2"})
 	require.NoError(t, err)
-	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release == "v2" && status.Host == agents[0].address }))
+	require.Empty(t, findNames(t, network, func(status inventory.NodeStatus) bool {
+		return status.Release == "v2" && status.Host == agents[0].address
+	}))
 }
 
 func TestReleaseWithAnotherPeerProtocolDoesNotRunBesideOthers(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 3})
-	require.NoError(t, network.AddRelease(t.Context(), hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
-	_, restartErr := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Release: hosttest.NextProtocolRelease, Force: true})
-	_, addErr := network.Add(t.Context(), AddOptions{Release: hosttest.NextProtocolRelease})
+	require.NoError(t, AddRelease(t.Context(), network, hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
+	_, restartErr := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n0"), Release: hosttest.NextProtocolRelease, Force: true})
+	_, addErr := Add(t.Context(), network, AddOptions{Release: hosttest.NextProtocolRelease})
 	for _, err := range []error{restartErr, addErr} {
 		requireErrorText(t, err, fmt.Sprintf(`peer protocol version %d, but n0 runs release "default" with version %d`, p2p.ProtocolVersion+1, p2p.ProtocolVersion))
 	}
-	require.Equal(t, []string{"n0", "n1", "n2"}, findNames(t, network, NodeStatus.IsServing))
+	require.Equal(t, []string{"n0", "n1", "n2"}, findNames(t, network, inventory.NodeStatus.IsServing))
 }
 
 func TestNodeThatMissedAProtocolChangeBlocksNoCommand(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 3})
-	require.NoError(t, network.AddRelease(t.Context(), hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
+	require.NoError(t, AddRelease(t.Context(), network, hosttest.NextProtocolRelease, writeMockBinary(t, hosttest.NextProtocolRelease, "")))
 	for _, action := range []host.Action{host.Stop, host.Start} {
-		_, err := network.applyAction(t.Context(), host.ActionRequest{Action: action, Names: []string{"n0", "n1"}, Release: hosttest.NextProtocolRelease})
+		_, err := network.ApplyAction(t.Context(), host.ActionRequest{Action: action, Names: []string{"n0", "n1"}, Release: hosttest.NextProtocolRelease})
 		require.NoError(t, err)
 	}
 	runUp(t, network)
-	_, err := network.Add(t.Context(), AddOptions{})
+	_, err := Add(t.Context(), network, AddOptions{})
 	require.NoError(t, err)
-	_, err = network.Up(t.Context(), UpOptions{ToRelease: hosttest.NextProtocolRelease})
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: hosttest.NextProtocolRelease})
 	require.NoError(t, err)
-	require.Empty(t, findNames(t, network, func(status NodeStatus) bool { return status.Release != hosttest.NextProtocolRelease }))
+	require.Empty(t, findNames(t, network, func(status inventory.NodeStatus) bool { return status.Release != hosttest.NextProtocolRelease }))
 }
 
 func TestOnlyUnusedReleasesAreRemoved(t *testing.T) {
@@ -93,10 +98,10 @@ func TestOnlyUnusedReleasesAreRemoved(t *testing.T) {
 	startOnAgents(t, network, 1, used, empty)
 	addAgentRelease(t, used, "v2", "")
 	addAgentRelease(t, empty, "v2", "")
-	requireErrorText(t, network.RemoveRelease(t.Context(), host.DefaultRelease), "in use by n0")
+	requireErrorText(t, RemoveRelease(t.Context(), network, host.DefaultRelease), "in use by n0")
 	requireErrorText(t, host.NewLocal(used.options).RemoveRelease(t.Context(), host.DefaultRelease), "n0 uses")
-	require.NoError(t, network.RemoveRelease(t.Context(), "v2"))
-	requireErrorText(t, network.RemoveRelease(t.Context(), "v2"), "no host has")
+	require.NoError(t, RemoveRelease(t.Context(), network, "v2"))
+	requireErrorText(t, RemoveRelease(t.Context(), network, "v2"), "no host has")
 	releases, err := network.ListReleases(t.Context())
 	require.NoError(t, err)
 	require.Len(t, releases, 1)
@@ -108,9 +113,9 @@ func TestDeletingANetworkOnHostsLeavesNoAccountKeys(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	seed, err := os.ReadFile(network.getPath(accountSeedFileName))
+	seed, err := os.ReadFile(network.GetPath(spec.AccountSeedFileName))
 	require.NoError(t, err)
-	_, err = network.Down(t.Context(), DownOptions{Delete: true})
+	_, err = Down(t.Context(), network, DownOptions{Delete: true})
 	require.NoError(t, err)
 	for _, root := range []string{network.GetDirectory(), started.options.RootDirectory} {
 		require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -126,10 +131,10 @@ func TestSecretsThatOthersCanReadAreRefused(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	require.NoError(t, network.Init())
-	for _, name := range []string{accountSeedFileName, OperatorFileName} {
-		require.NoError(t, os.Chmod(network.getPath(name), 0o644))
+	for _, name := range []string{spec.AccountSeedFileName, spec.OperatorFileName} {
+		require.NoError(t, os.Chmod(network.GetPath(name), 0o644))
 	}
 	_, err := network.GetAccountSeed()
 	requireErrorText(t, err, "chmod 600")
-	requireErrorText(t, newNetwork(t).Attach(t.Context(), network.getPath(OperatorFileName), nil), "chmod 600")
+	requireErrorText(t, Attach(t.Context(), newNetwork(t), network.GetPath(spec.OperatorFileName), nil), "chmod 600")
 }

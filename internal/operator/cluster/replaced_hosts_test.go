@@ -21,7 +21,7 @@ func TestRepairedMachineLeavesItsNodesToASilentSpare(t *testing.T) {
 	swapAddresses(t, repaired, spare)
 	runUp(t, network)
 	spare.stop()
-	require.NoError(t, network.Create(t.Context(), UpOptions{HostAddresses: []string{first.address, spare.address, repaired.address}}))
+	require.NoError(t, Create(t.Context(), network, UpOptions{HostAddresses: []string{first.address, spare.address, repaired.address}}))
 	spare.serve(t)
 	require.Equal(t, spare.address, getStatuses(t, network)[1].Host)
 }
@@ -32,10 +32,10 @@ func TestAttachReusesNoNameAfterLosingEveryCounter(t *testing.T) {
 	away, emptied := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, away, emptied)
 	away.stop()
-	used, err := network.Add(t.Context(), AddOptions{})
+	used, err := Add(t.Context(), network, AddOptions{})
 	require.NoError(t, errors.Join(err, host.NewLocal(emptied.options).Uninstall(t.Context())))
 	away.serve(t)
-	added, err := attachNetwork(t, network).Add(t.Context(), AddOptions{})
+	added, err := Add(t.Context(), attachNetwork(t, network), AddOptions{})
 	require.NoError(t, err)
 	require.NotEqual(t, used, added)
 }
@@ -47,9 +47,9 @@ func TestUnforcedHostRemovalKeepsADivergedChain(t *testing.T) {
 	startOnAgents(t, network, 3, first, removed)
 	dataDirectory := getStatuses(t, network)[1].DataDirectory
 	require.NoError(t, lineage.WriteVerdict(vfs.OS{}, dataDirectory, lineage.Verdict{Epoch: 1}))
-	_, err := network.RemoveHosts(t.Context(), []string{removed.address}, false)
+	_, err := RemoveHosts(t.Context(), network, []string{removed.address}, false)
 	require.ErrorContains(t, err, inventory.ErrFork.Error())
 	require.NotNil(t, lineage.ReadVerdict(dataDirectory))
-	_, err = network.RemoveHosts(t.Context(), []string{removed.address}, true)
+	_, err = RemoveHosts(t.Context(), network, []string{removed.address}, true)
 	require.NoError(t, err)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
@@ -18,13 +19,13 @@ import (
 // The mock release cannot execute a chain, so each recovery fails after it has read the disks.
 func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
 	t.Parallel()
-	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	network, err := apply.NewExecutor(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		_, err := network.Down(context.Background(), cluster.DownOptions{})
+		_, err := cluster.Down(context.Background(), network, cluster.DownOptions{})
 		require.NoError(t, err)
 	})
-	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	require.NoError(t, cluster.Create(t.Context(), network, cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
 	nodeDirectory := filepath.Join(network.GetDirectory(), "nodes", "n1")
 	dataDirectory, savedDirectory := filepath.Join(nodeDirectory, "data"), filepath.Join(t.TempDir(), "saved")
 	require.NoError(t, errors.Join(os.Rename(dataDirectory, savedDirectory), hosttest.RemoveNodeFiles(network.GetDirectory(), "n1")))
@@ -42,9 +43,9 @@ func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 	original, injected := host.ListUnrecordedTask, errors.New("injected failure")
 	defer func() { host.ListUnrecordedTask = original }()
 	host.ListUnrecordedTask.Run = func(context.Context, *host.Local, struct{}) ([]host.UnrecordedDirectory, error) { return nil, injected }
-	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	network, err := apply.NewExecutor(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
-	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	require.NoError(t, cluster.Create(t.Context(), network, cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
 	require.NoError(t, hosttest.RemoveNodeFiles(network.GetDirectory(), "n1"))
 	_, err = recovery.Recover(t.Context(), network, recovery.Options{})
 	require.ErrorContains(t, err, injected.Error())

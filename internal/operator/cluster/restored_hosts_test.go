@@ -11,9 +11,12 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
@@ -27,14 +30,14 @@ func keepOnlyDataDirectory(t *testing.T, rootDirectory, name string) string {
 }
 
 // createOnTwoAgents creates one node on an agent with host.ListUnrecordedTask, and one on an agent without it.
-func createOnTwoAgents(t *testing.T) (network *Network, upgraded, older *testAgent) {
+func createOnTwoAgents(t *testing.T) (network *apply.Executor, upgraded, older *testAgent) {
 	t.Helper()
 	network = newNetwork(t)
 	upgraded, older = startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	upgraded.stop()
 	upgraded.extraTasks = []host.AnyTask{host.ListUnrecordedTask}
 	upgraded.serve(t)
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{upgraded.address, older.address}}))
+	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 2, AccountCount: 10, HostAddresses: []string{upgraded.address, older.address}}))
 	return network, upgraded, older
 }
 
@@ -50,10 +53,10 @@ func TestRestoredNodeIsNotCreatedOnAHostThatCannotListIt(t *testing.T) {
 	network, upgraded, older := createOnTwoAgents(t)
 	_, upgradedRecordPath := keepOnlyHostedData(t, upgraded)
 	olderName, olderRecordPath := keepOnlyHostedData(t, older)
-	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "does not serve")
+	require.ErrorContains(t, CreateRestoredNodes(t.Context(), network, "", nil), "does not serve")
 	require.NoFileExists(t, olderRecordPath)
 
-	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", []string{olderName}))
+	require.NoError(t, CreateRestoredNodes(t.Context(), network, "", []string{olderName}))
 	require.FileExists(t, upgradedRecordPath)
 	require.NoFileExists(t, olderRecordPath)
 }
@@ -61,30 +64,30 @@ func TestRestoredNodeIsNotCreatedOnAHostThatCannotListIt(t *testing.T) {
 func TestRestoredLeaversAreCreatedAndKeepTheirState(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 3, AccountCount: 10}))
-	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) { entry.State = inventory.Draining }))
-	require.NoError(t, network.updateNodes(t.Context(), []string{"n2"}, func(entry *nodeEntry) { entry.State = inventory.Drained }))
+	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 3, AccountCount: 10}))
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n1"}, func(entry *spec.NodeEntry) { entry.State = inventory.Draining }))
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n2"}, func(entry *spec.NodeEntry) { entry.State = inventory.Drained }))
 	drainingDirectory, drainedDirectory := keepOnlyDataDirectory(t, network.GetDirectory(), "n1"), keepOnlyDataDirectory(t, network.GetDirectory(), "n2")
 
-	require.NoError(t, network.Create(t.Context(), UpOptions{}))
+	require.NoError(t, Create(t.Context(), network, UpOptions{}))
 	require.FileExists(t, filepath.Join(drainingDirectory, "record.json"))
-	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", nil))
+	require.NoError(t, CreateRestoredNodes(t.Context(), network, "", nil))
 	require.FileExists(t, filepath.Join(drainedDirectory, "record.json"))
 	require.FileExists(t, filepath.Join(drainedDirectory, nodeconfig.DrainedFileName))
-	current, err := network.readState()
+	current, err := network.ReadState()
 	require.NoError(t, err)
-	require.Equal(t, []inventory.NodeState{inventory.Active, inventory.Draining, inventory.Drained}, mapSlice(current.Nodes, func(entry nodeEntry) inventory.NodeState { return entry.State }))
+	require.Equal(t, []inventory.NodeState{inventory.Active, inventory.Draining, inventory.Drained}, collections.Map(current.Nodes, func(entry spec.NodeEntry) inventory.NodeState { return entry.State }))
 }
 
 func TestFailedCreationOfADestroyedNodeIsTolerated(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 2, AccountCount: 10}))
+	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 2, AccountCount: 10}))
 	// A directory in the place of the configuration fails the write for root too.
 	require.NoError(t, os.MkdirAll(filepath.Join(keepOnlyDataDirectory(t, network.GetDirectory(), "n0"), "node.json", "entry"), 0o700))
 	writableDirectory := keepOnlyDataDirectory(t, network.GetDirectory(), "n1")
-	require.ErrorContains(t, network.CreateRestoredNodes(t.Context(), "", nil), "create n0")
-	require.NoError(t, network.CreateRestoredNodes(t.Context(), "", []string{"n0"}))
+	require.ErrorContains(t, CreateRestoredNodes(t.Context(), network, "", nil), "create n0")
+	require.NoError(t, CreateRestoredNodes(t.Context(), network, "", []string{"n0"}))
 	require.FileExists(t, filepath.Join(writableDirectory, "record.json"))
 }
 
@@ -92,7 +95,7 @@ func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	require.NoError(t, network.Init())
-	options := host.Options{RootDirectory: t.TempDir(), CredentialFile: network.getPath(CredentialFileName)}
+	options := host.Options{RootDirectory: t.TempDir(), CredentialFile: network.GetPath(spec.CredentialFileName)}
 	require.NoError(t, os.MkdirAll(filepath.Join(options.RootDirectory, "nodes", "n0", "data"), 0o700))
 	_, err := agent.NewServer(options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
@@ -109,14 +112,14 @@ func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 	dataDirectory := filepath.Join(filepath.Dir(recordPath), "data")
 	appendHistory(t, dataDirectory, 1, interval.Range{First: 1, Last: 3})
 	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, nodeconfig.ArchiveFileName), []byte(`{"is_archive": true}`), 0o600))
-	require.ErrorContains(t, attached.CreateRestoredNodes(t.Context(), "", []string{name}), "run 'snownet attach'")
+	require.ErrorContains(t, CreateRestoredNodes(t.Context(), attached, "", []string{name}), "run 'snownet attach'")
 
-	require.NoError(t, network.updateNodes(t.Context(), []string{name}, func(entry *nodeEntry) { entry.State = inventory.Drained }))
-	for directory, expectedState := range map[*Network]inventory.NodeState{attached: inventory.Active, network: inventory.Drained} {
-		require.NoError(t, directory.Attach(t.Context(), network.getPath(OperatorFileName), nil))
-		current, err := directory.readState()
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{name}, func(entry *spec.NodeEntry) { entry.State = inventory.Drained }))
+	for directory, expectedState := range map[*apply.Executor]inventory.NodeState{attached: inventory.Active, network: inventory.Drained} {
+		require.NoError(t, Attach(t.Context(), directory, network.GetPath(spec.OperatorFileName), nil))
+		current, err := directory.ReadState()
 		require.NoError(t, err)
-		entries := current.findEntries([]string{name})
+		entries := current.FindEntries([]string{name})
 		require.Len(t, entries, 1)
 		require.Equal(t, expectedState, entries[0].State)
 		require.True(t, entries[0].Archive)
@@ -126,6 +129,6 @@ func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {
 	for _, node := range nodes {
 		require.NotEmpty(t, node.APIURL, "clients cannot use %s", node.Name)
 	}
-	require.NoError(t, attached.CreateRestoredNodes(t.Context(), "", nil))
+	require.NoError(t, CreateRestoredNodes(t.Context(), attached, "", nil))
 	require.FileExists(t, recordPath)
 }

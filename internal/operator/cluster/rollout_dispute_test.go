@@ -9,22 +9,24 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 func TestOnlyARollbackOfTheClaimantProceedsThroughADispute(t *testing.T) {
 	canaryNames := []string{"n0", "n1"}
 	chooseBatch := func(claimantName string, isRollback bool) ([]string, error) {
-		current := inventory.Inventory{Nodes: make([]NodeStatus, 10), Theta: chain.DefaultParameters().Theta}
+		current := inventory.Inventory{Nodes: make([]inventory.NodeStatus, 10), Theta: chain.DefaultParameters().Theta}
 		for index := range current.Nodes {
 			detail := &client.Status{Health: client.HealthStalled, Member: true, RosterSize: 10, Release: "canary", Voting: true}
 			if index >= len(canaryNames) {
 				detail.Release, detail.Voting, detail.DisputedBy = "default", false, claimantName
 			}
-			current.Nodes[index] = NodeStatus{Node: inventory.Node{Name: fmt.Sprint("n", index), State: inventory.Active}, PID: 1, Release: detail.Release}
+			current.Nodes[index] = inventory.NodeStatus{Node: inventory.Node{Name: fmt.Sprint("n", index), State: inventory.Active}, PID: 1, Release: detail.Release}
 			current.Nodes[index].SetDetail(detail)
 		}
-		r := &rollout{RestartOptions: RestartOptions{Release: "default"}, isSelected: buildSet(canaryNames), isRollback: isRollback}
-		return r.chooseBatch(current)
+		r := &plan.Rollout{RestartOptions: plan.RestartOptions{Release: "default"}, IsSelected: collections.BuildSet(canaryNames), IsRollback: isRollback}
+		return r.ChooseBatch(current)
 	}
 	batch, err := chooseBatch("n1", true)
 	require.NoError(t, err)

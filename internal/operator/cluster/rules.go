@@ -11,8 +11,12 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 const (
@@ -31,15 +35,15 @@ type RuleReport struct {
 }
 
 // listRuleSources returns the nodes that know the chain's rules, the most advanced first.
-func listRuleSources(statuses []NodeStatus) []NodeStatus {
-	sources := filterSlice(statuses, func(status NodeStatus) bool {
+func listRuleSources(statuses []inventory.NodeStatus) []inventory.NodeStatus {
+	sources := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
 		return status.Detail != nil && status.Detail.Rules != nil && status.Health != client.HealthDiverged && status.Health != client.HealthCatchingUp
 	})
-	slices.SortStableFunc(sources, func(a, b NodeStatus) int { return cmp.Compare(b.AcceptedHeight, a.AcceptedHeight) })
+	slices.SortStableFunc(sources, func(a, b inventory.NodeStatus) int { return cmp.Compare(b.AcceptedHeight, a.AcceptedHeight) })
 	return sources
 }
 
-func buildRuleReport(sources []NodeStatus) (*RuleReport, error) {
+func buildRuleReport(sources []inventory.NodeStatus) (*RuleReport, error) {
 	if len(sources) == 0 {
 		return nil, errors.New("no node that has caught up reports its rule versions; see 'snownet status'")
 	}
@@ -63,8 +67,8 @@ func (r *RuleReport) CountAble(version uint8) int {
 }
 
 // GetRules reports the rule versions at the highest accepted height. Its Highest is that of the newest release.
-func (n *Network) GetRules(ctx context.Context) (*RuleReport, error) {
-	statuses, err := n.collectStatuses(ctx, nil, reportLimits)
+func GetRules(ctx context.Context, network *apply.Executor) (*RuleReport, error) {
+	statuses, err := network.CollectStatuses(ctx, nil, observe.ReportLimits)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +77,8 @@ func (n *Network) GetRules(ctx context.Context) (*RuleReport, error) {
 
 // ActivateRules puts a request for version on the chain, and waits until version is in force. Once on
 // the chain, the request outlives ctx. A request for the version in force withdraws an earlier one.
-func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) error {
-	current, err := n.GetInventory(ctx)
+func ActivateRules(ctx context.Context, network *apply.Executor, version chain.RuleVersion) error {
+	current, err := network.GetInventory(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,33 +87,35 @@ func (n *Network) ActivateRules(ctx context.Context, version chain.RuleVersion) 
 		return err
 	}
 	if uint8(version) == report.InForce {
-		if err := n.cancelRuleRequests(ctx, current, report); err != nil {
+		if err := cancelRuleRequests(ctx, network, current, report); err != nil {
 			return fmt.Errorf("an earlier request may still reach the chain, so run 'snownet rules activate %d' again: %w", version, err)
 		}
 	}
-	return n.requestRules(ctx, version)
+	return requestRules(ctx, network, version)
 }
 
 // cancelRuleRequests makes all nodes forget their requests. If the chain shows none, it then waits until each
 // request that was under way is in an accepted block or has expired. Otherwise the withdrawal on the chain voids them.
-func (n *Network) cancelRuleRequests(ctx context.Context, current inventory.Inventory, report *RuleReport) error {
-	managed := current.Filter(func(status NodeStatus) bool {
-		return status.IsPresent() && !status.Unmanaged && !needsRecreation(status)
+func cancelRuleRequests(ctx context.Context, network *apply.Executor, current inventory.Inventory, report *RuleReport) error {
+	managed := current.Filter(func(status inventory.NodeStatus) bool {
+		return status.IsPresent() && !status.Unmanaged && !plan.NeedsRecreation(status)
 	})
-	_, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: inventory.ListNames(managed)})
+	_, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: inventory.ListNames(managed)})
 	if report.Requested != 0 {
 		return nil
 	} else if err != nil && report.Highest > report.InForce {
 		return err
 	}
 	canceledAt, targetHeight := time.Now(), uint64(0)
-	return n.waitUntil(ctx, "decide the blocks that may hold a request", nil, func(statuses []NodeStatus) ([]NodeStatus, error) {
+	return network.WaitUntil(ctx, "decide the blocks that may hold a request", nil, func(statuses []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
 		sources := listRuleSources(statuses)
 		switch {
 		case len(sources) == 0:
 			return statuses, nil
 		case targetHeight == 0 && time.Since(canceledAt) >= ruleRequestLifetime:
-			targetHeight = slices.Max(mapSlice(sources, func(status NodeStatus) uint64 { return status.AcceptedHeight + uint64(status.Detail.UndecidedBlocks) })) + 1
+			targetHeight = slices.Max(collections.Map(sources, func(status inventory.NodeStatus) uint64 {
+				return status.AcceptedHeight + uint64(status.Detail.UndecidedBlocks)
+			})) + 1
 		case targetHeight > 0 && sources[0].AcceptedHeight > targetHeight:
 			return nil, nil
 		}
@@ -119,12 +125,12 @@ func (n *Network) cancelRuleRequests(ctx context.Context, current inventory.Inve
 
 // requestRules waits until version is in force and the chain holds no other request. The nodes pass the
 // request on only during the call, so that none takes effect long after the operator has given it up.
-func (n *Network) requestRules(ctx context.Context, version chain.RuleVersion) error {
+func requestRules(ctx context.Context, network *apply.Executor, version chain.RuleVersion) error {
 	var report *RuleReport
 	var request nodeconfig.RuleRequest
 	var asked []string
 	target := uint8(version)
-	err := n.waitUntil(ctx, fmt.Sprintf("run rule version %d", version), nil, func(statuses []NodeStatus) (awaited []NodeStatus, err error) {
+	err := network.WaitUntil(ctx, fmt.Sprintf("run rule version %d", version), nil, func(statuses []inventory.NodeStatus) (awaited []inventory.NodeStatus, err error) {
 		sources := listRuleSources(statuses)
 		if len(sources) == 0 && report != nil { // The nodes are restarting.
 			return statuses, nil
@@ -134,7 +140,7 @@ func (n *Network) requestRules(ctx context.Context, version chain.RuleVersion) e
 		}
 		switch {
 		case target < report.InForce:
-			return nil, newOptionError("rule version %d is in force, and a chain cannot return to version %d", report.InForce, version)
+			return nil, plan.NewOptionError("rule version %d is in force, and a chain cannot return to version %d", report.InForce, version)
 		case target == report.InForce && report.Requested == 0:
 			return nil, nil
 		case target == report.Requested:
@@ -142,18 +148,18 @@ func (n *Network) requestRules(ctx context.Context, version chain.RuleVersion) e
 			return nil, fmt.Errorf("no node runs rule version %d, the highest is %d; roll out a release with 'snownet restart --all --to-release NAME' first", version, report.Highest)
 		default:
 			request = cmp.Or(request, nodeconfig.RuleRequest{Version: version, Height: report.AcceptedHeight})
-			receivers, err := n.sendRuleRequest(ctx, sources, request)
-			if asked = appendAllUnique(asked, receivers); err != nil {
+			receivers, err := sendRuleRequest(ctx, network, sources, request)
+			if asked = collections.AppendAllUnique(asked, receivers); err != nil {
 				return nil, err
 			}
 		}
-		if awaited = filterSlice(sources, func(status NodeStatus) bool { return status.Detail.Rules.Highest < target }); len(awaited) == 0 {
+		if awaited = collections.Filter(sources, func(status inventory.NodeStatus) bool { return status.Detail.Rules.Highest < target }); len(awaited) == 0 {
 			awaited = sources[:1]
 		}
 		return awaited, nil
 	})
-	if _, err := n.callHostsWithAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.RequestRules, Names: asked}); err != nil {
-		n.ReportProgress("some nodes keep the request until they restart: %v", err)
+	if _, err := network.CallHostsWithAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.RequestRules, Names: asked}); err != nil {
+		network.ReportProgress("some nodes keep the request until they restart: %v", err)
 	}
 	if err != nil && report != nil && target == report.Requested {
 		return fmt.Errorf("rule version %d is not in force: %d of %d validators can run it, and %d must. The request stays on the chain, and 'snownet rules activate %d' withdraws it: %w",
@@ -165,13 +171,13 @@ func (n *Network) requestRules(ctx context.Context, version chain.RuleVersion) e
 }
 
 // sendRuleRequest gives request to some serving nodes, and returns those that may hold it.
-func (n *Network) sendRuleRequest(ctx context.Context, sources []NodeStatus, request nodeconfig.RuleRequest) ([]string, error) {
-	names := inventory.ListNames(filterSlice(sources, func(status NodeStatus) bool { return status.IsServing() && !status.Unmanaged }))
+func sendRuleRequest(ctx context.Context, network *apply.Executor, sources []inventory.NodeStatus, request nodeconfig.RuleRequest) ([]string, error) {
+	names := inventory.ListNames(collections.Filter(sources, func(status inventory.NodeStatus) bool { return status.IsServing() && !status.Unmanaged }))
 	if len(names) == 0 {
 		return nil, errors.New("no node of this operator is serving, so none can pass the request on; see 'snownet status'")
 	}
 	names = names[:min(len(names), ruleRequestNodeCount)]
-	if succeeded, err := n.applyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: names, RuleRequest: request}); len(succeeded) == 0 {
+	if succeeded, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.RequestRules, Names: names, RuleRequest: request}); len(succeeded) == 0 {
 		return names, err
 	}
 	return names, nil

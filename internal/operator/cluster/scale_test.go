@@ -13,8 +13,12 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -34,35 +38,37 @@ func BenchmarkLauncherAtReferenceSize(b *testing.B) {
 		b.ReportMetric(time.Since(startedAt).Seconds(), unit)
 	}
 	for b.Loop() {
-		measureStep("create-s", func() error { return network.Create(b.Context(), options) })
-		measureStep("start-s", func() error { _, err := network.Up(b.Context(), options); return err })
+		measureStep("create-s", func() error { return Create(b.Context(), network, options) })
+		measureStep("start-s", func() error { _, err := Up(b.Context(), network, options); return err })
 		measureStep("status-s", func() error {
 			// A new handle has no open connections, like a new command.
-			reopened, err := Open(network.directory)
+			reopened, err := apply.OpenExecutor(network.GetDirectory())
 			require.NoError(b, err)
-			report, err := reopened.GetStatus(b.Context(), Selector{})
+			report, err := reopened.GetStatus(b.Context(), plan.Selector{})
 			if err == nil && len(report.Outliers) > 0 {
 				b.Errorf("outliers: %v", report.Outliers)
 			}
 			return err
 		})
-		measureStep("down-s", func() error { _, err := network.Down(b.Context(), DownOptions{}); return err })
-		measureStep("delete-s", func() error { _, err := network.Down(b.Context(), DownOptions{Delete: true}); return err })
+		measureStep("down-s", func() error { _, err := Down(b.Context(), network, DownOptions{}); return err })
+		measureStep("delete-s", func() error { _, err := Down(b.Context(), network, DownOptions{Delete: true}); return err })
 	}
 }
 
 // newSimulatedFleet returns a network of hostCount agents that have four nodes each and no process.
 // Every twentieth host accepts no connection, as if its packets were lost.
-func newSimulatedFleet(t testing.TB, hostCount int) *Network {
+func newSimulatedFleet(t testing.TB, hostCount int) *apply.Executor {
 	network := newNetwork(t)
-	require.NoError(t, network.Create(t.Context(), UpOptions{NodeCount: 1, AccountCount: 10}))
-	credential, err := p2p.ReadCredential(network.getPath(CredentialFileName))
+	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 1, AccountCount: 10}))
+	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
 	require.NoError(t, err)
-	original, err := network.readState()
+	original, err := network.ReadState()
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), original)) })
+	t.Cleanup(func() {
+		require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath(spec.StateFileName), original))
+	})
 
-	fleet, roster := original.clone(), client.Roster{GenesisHash: original.GenesisHash.String()}
+	fleet, roster := original.Clone(), client.Roster{GenesisHash: original.GenesisHash.String()}
 	fleet.Nodes = nil
 	api := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(&roster) }))
 	t.Cleanup(api.Close)
@@ -80,7 +86,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *Network {
 		fleet.Hosts = append(fleet.Hosts, inventory.HostRecord{Address: address})
 		for range 4 {
 			name := fmt.Sprint("n", len(fleet.Nodes))
-			fleet.Nodes = append(fleet.Nodes, nodeEntry{Node: Node{Name: name, Host: address, State: inventory.Active}})
+			fleet.Nodes = append(fleet.Nodes, spec.NodeEntry{Node: inventory.Node{Name: name, Host: address, State: inventory.Active}})
 			roster.Members = append(roster.Members, client.Member{Name: name, APIURL: api.URL, PeerAddress: address})
 			reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: name, APIURL: api.URL}, PID: 1, Detail: &detail})
 		}
@@ -88,7 +94,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *Network {
 			server.StartTLS()
 		}
 	}
-	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.getPath(stateFileName), fleet))
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath(spec.StateFileName), fleet))
 	return network
 }
 
@@ -96,13 +102,13 @@ func TestStatusWaitsForADeadHostOnlyWhileOthersAnswer(t *testing.T) {
 	t.Parallel()
 	network := newSimulatedFleet(t, 2)
 	// Hosts without an address fail at once, but they raise the longest wait to its limit.
-	require.NoError(t, network.updateState(t.Context(), func(current *state) error {
-		current.Hosts = append(current.Hosts, make([]inventory.HostRecord, maxExtraTimeout/extraTimeoutPerHost)...)
+	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
+		current.Hosts = append(current.Hosts, make([]inventory.HostRecord, observe.MaxExtraTimeout/observe.ExtraTimeoutPerHost)...)
 		return nil
 	}))
-	ctx, cancel := context.WithTimeout(t.Context(), maxExtraTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), observe.MaxExtraTimeout)
 	defer cancel()
-	report, err := network.GetStatus(ctx, Selector{})
+	report, err := network.GetStatus(ctx, plan.Selector{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]int{client.HealthServing: 4, inventory.HealthUnreachable: 4}, report.HealthCounts)
 }
@@ -110,12 +116,12 @@ func TestStatusWaitsForADeadHostOnlyWhileOthersAnswer(t *testing.T) {
 // BenchmarkStatusWithDeadHosts times `status --json` of 2,000 validators on 500 hosts, of which 25 are
 // dead. The hosts' side of the 475 TLS handshakes runs in this process too.
 func BenchmarkStatusWithDeadHosts(b *testing.B) {
-	directory := newSimulatedFleet(b, 500).directory
+	directory := newSimulatedFleet(b, 500).GetDirectory()
 	for b.Loop() {
 		// A new handle has no open connections, like a new command.
-		network, err := Open(directory)
+		network, err := apply.OpenExecutor(directory)
 		require.NoError(b, err)
-		report, err := network.GetStatus(b.Context(), Selector{})
+		report, err := network.GetStatus(b.Context(), plan.Selector{})
 		require.NoError(b, err)
 		require.Equal(b, 1900, report.HealthCounts[client.HealthServing])
 		_, err = json.MarshalIndent(report, "", "  ")

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -21,15 +23,15 @@ import (
 // This test is here because it needs this package's mock validators.
 func TestRecoverWaitsUntilScheduledJoinsAreInForce(t *testing.T) {
 	t.Parallel()
-	network, err := cluster.New(filepath.Join(t.TempDir(), "network"))
+	network, err := apply.NewExecutor(filepath.Join(t.TempDir(), "network"))
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		_, err := network.Down(context.Background(), cluster.DownOptions{})
+		_, err := cluster.Down(context.Background(), network, cluster.DownOptions{})
 		require.NoError(t, err)
 	})
-	_, err = network.Up(t.Context(), cluster.UpOptions{NodeCount: 2, AccountCount: 10})
+	_, err = cluster.Up(t.Context(), network, cluster.UpOptions{NodeCount: 2, AccountCount: 10})
 	require.NoError(t, err)
-	_, err = network.Fault(t.Context(), cluster.FaultOptions{Action: host.Kill, Selector: cluster.Selector{Names: []string{"n1"}}})
+	_, err = cluster.Fault(t.Context(), network, cluster.FaultOptions{Action: host.Kill, Selector: plan.Selector{Names: []string{"n1"}}})
 	require.NoError(t, err)
 
 	// Without its log, n1 is not in the mock's roster yet. Its other release puts the Halt in force.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -22,7 +23,7 @@ func TestStatusOmitsTheHeadOfAnEarlierEpoch(t *testing.T) {
 		directory := statuses[epoch].DataDirectory
 		require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(directory, hosttest.StatusFileName), fmt.Appendf(nil, `{"health": "stalled", "accepted_height": %d, "epoch": %d}`, height, epoch)))
 	}
-	for _, selector := range []Selector{{}, selectNames("n0", "n1")} {
+	for _, selector := range []plan.Selector{{}, selectNames("n0", "n1")} {
 		// On a loaded machine, a mock can exceed the timeouts of GetStatus.
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			report, err := network.GetStatus(t.Context(), selector)

@@ -5,28 +5,32 @@ import (
 	"errors"
 	"fmt"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // checkStoppedNodesAgree must precede the move of moved to release, unless that is a rollback. A disagreement
 // shows only while the nodes run, and stopped ones move all at once. So on a network with several releases and
 // no serving quorum, it starts the stopped nodes on their own releases, and waits for a new block. Any of them
 // may have been evicted, so no count of nodes shows that the move cannot decide a disputed block.
-func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus, release string) error {
-	isStopped := func(status NodeStatus) bool {
-		return status.PID == 0 && status.WasStarted && !isUncontrolled(status) && !status.MissedDrain
+func checkStoppedNodesAgree(ctx context.Context, network *apply.Executor, moved []inventory.NodeStatus, release string) error {
+	isStopped := func(status inventory.NodeStatus) bool {
+		return status.PID == 0 && status.WasStarted && !plan.IsUncontrolled(status) && !status.MissedDrain
 	}
-	stopped := filterSlice(moved, isStopped)
-	if len(stopped) == len(filterByRelease(stopped, release)) {
+	stopped := collections.Filter(moved, isStopped)
+	if len(stopped) == len(plan.FilterByRelease(stopped, release)) {
 		return nil
 	}
-	_, descriptions, _, surveyErr := n.surveyReleases(ctx)
-	current, err := n.GetInventory(ctx)
+	_, descriptions, _, surveyErr := network.SurveyReleases(ctx)
+	current, err := network.GetInventory(ctx)
 	if err := errors.Join(surveyErr, err); err != nil {
 		return err
 	}
-	present := current.Filter(NodeStatus.IsPresent)
+	present := current.Filter(inventory.NodeStatus.IsPresent)
 	releases, protocols := map[string]bool{}, map[int]bool{}
 	for _, status := range present {
 		if own, isKnown := descriptions[status.Host].FindRelease(status.Release); isKnown && status.WasStarted && own.CheckSupported() == nil {
@@ -37,38 +41,38 @@ func (n *Network) checkStoppedNodesAgree(ctx context.Context, moved []NodeStatus
 	if len(releases) <= len(protocols) || current.HasServingQuorum() {
 		return nil
 	}
-	isMoved := buildSet(inventory.ListNames(moved))
-	stopped = append(stopped, filterSlice(present, func(status NodeStatus) bool {
+	isMoved := collections.BuildSet(inventory.ListNames(moved))
+	stopped = append(stopped, collections.Filter(present, func(status inventory.NodeStatus) bool {
 		return !isMoved[status.Name] && isStopped(status) && status.Reserved == ""
 	})...)
-	n.ReportProgress("starting %s without a change of release, to check that the releases agree", FormatNodeCount(len(stopped)))
-	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
-		n.ReportProgress("%v", err)
+	network.ReportProgress("starting %s without a change of release, to check that the releases agree", inventory.FormatNodeCount(len(stopped)))
+	if _, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
+		network.ReportProgress("%v", err)
 	}
-	if err := n.waitForAgreedBlock(ctx, release); err != nil {
+	if err := waitForAgreedBlock(ctx, network, release); err != nil {
 		return err
 	}
 	// This records the quorum's release, which the stopped nodes did not show.
-	_, err = n.classifyReleaseChange(ctx, nil, release)
+	_, err = classifyReleaseChange(ctx, network, nil, release)
 	return err
 }
 
 // waitForAgreedBlock waits until a quorum serves and accepts a new block, and fails on a disagreement.
-func (n *Network) waitForAgreedBlock(ctx context.Context, release string) error {
+func waitForAgreedBlock(ctx context.Context, network *apply.Executor, release string) error {
 	var targetHeight uint64
-	err := n.waitUntilObserved(ctx, "accept a new block", nil, min(newBlockTimeout, n.progressTimeout), func(observed observation) ([]NodeStatus, error) {
+	err := network.WaitUntilObserved(ctx, "accept a new block", nil, min(newBlockTimeout, network.ProgressTimeout), func(observed observe.Observation) ([]inventory.NodeStatus, error) {
 		switch height, _ := observed.GetHead(); {
 		case observed.IsHaltedByDisagreement():
-			return nil, newDisagreementError(observed.Inventory, release)
+			return nil, plan.NewDisagreementError(observed.Inventory, release)
 		case !observed.HasServingQuorum():
 		case targetHeight == 0:
 			targetHeight = height + 1
 		case height >= targetHeight:
 			return nil, nil
 		}
-		return observed.Filter(NodeStatus.IsPresent), nil
+		return observed.Filter(inventory.NodeStatus.IsPresent), nil
 	})
-	if err != nil && !errors.Is(err, ErrDisagreement) {
+	if err != nil && !errors.Is(err, plan.ErrDisagreement) {
 		return fmt.Errorf("%w\nNo node was moved, because the releases may disagree. Run 'snownet restart --all --to-release %s --force' if that one is correct", err, release)
 	}
 	return err

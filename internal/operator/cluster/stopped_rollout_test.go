@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -19,17 +21,17 @@ import (
 func TestStoppingTheNetworkSettlesNoDisagreement(t *testing.T) {
 	t.Parallel()
 	network := startHaltingNetwork(t, true)
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
 	require.NoError(t, err)
 	runDown(t, network)
-	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
-	require.ErrorIs(t, err, ErrDisagreement)
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: "candidate"})
+	require.ErrorIs(t, err, plan.ErrDisagreement)
 	runDown(t, network)
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"})
-	require.ErrorIs(t, err, ErrDisagreement)
-	requireNames(t, findNames(t, network, runsCandidate), os.Remove(network.getPath("nodes", hosttest.HaltFileName)), "n1", "n2")
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: "candidate"})
+	require.ErrorIs(t, err, plan.ErrDisagreement)
+	requireNames(t, findNames(t, network, runsCandidate), os.Remove(network.GetPath("nodes", hosttest.HaltFileName)), "n1", "n2")
 	runDown(t, network)
-	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: "candidate"})
 	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
 }
 
@@ -37,10 +39,10 @@ func TestAgreementCheckStartsTheNodesThatHaveMovedAlready(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 4})
 	addMockRelease(t, network, "candidate")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate"})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate"})
 	require.NoError(t, err)
 	runDown(t, network)
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0", "n3"), Release: "candidate"})
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n0", "n3"), Release: "candidate"})
 	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
 }
 
@@ -48,19 +50,19 @@ func TestThirdReleaseSettlesNoDisagreementOfAStoppedNetwork(t *testing.T) {
 	t.Parallel()
 	network := startHaltingNetwork(t, true)
 	addMockRelease(t, network, "third")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2"), Release: "candidate", Force: true})
 	require.NoError(t, err)
 	runDown(t, network)
-	_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n3"), Release: "third"})
-	require.ErrorIs(t, err, ErrDisagreement)
-	require.Empty(t, filterByRelease(getStatuses(t, network), "third"))
+	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n3"), Release: "third"})
+	require.ErrorIs(t, err, plan.ErrDisagreement)
+	require.Empty(t, plan.FilterByRelease(getStatuses(t, network), "third"))
 }
 
 // startWithInvalidProposal returns five mocks, three on the release "candidate". n0 has rejected a block of n1, whose demotion has expired.
-func startWithInvalidProposal(t *testing.T) *Network {
+func startWithInvalidProposal(t *testing.T) *apply.Executor {
 	network := startNetwork(t, UpOptions{NodeCount: 5})
 	addMockRelease(t, network, "candidate")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: selectNames("n1", "n2", "n3"), Release: "candidate"})
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2", "n3"), Release: "candidate"})
 	statuses := getStatuses(t, network)
 	proposals := []client.InvalidProposal{{Proposer: "n1", Height: 7, TimeUnixMs: statuses[1].Detail.StartedAtUnixMs}}
 	require.NoError(t, errors.Join(err, statefile.WriteJSON(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.InvalidProposalsFileName), proposals)))
@@ -70,15 +72,15 @@ func startWithInvalidProposal(t *testing.T) *Network {
 func TestNoUnforcedCommandSpreadsAReleaseThatProposedAnInvalidBlock(t *testing.T) {
 	t.Parallel()
 	network := startWithInvalidProposal(t)
-	_, err := network.Add(t.Context(), AddOptions{Release: "candidate"})
-	require.ErrorIs(t, err, ErrInvalidProposal)
-	_, err = network.Up(t.Context(), UpOptions{ToRelease: "candidate"})
-	require.ErrorIs(t, err, ErrInvalidProposal)
-	_, err = network.Add(t.Context(), AddOptions{})
+	_, err := Add(t.Context(), network, AddOptions{Release: "candidate"})
+	require.ErrorIs(t, err, plan.ErrInvalidProposal)
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: "candidate"})
+	require.ErrorIs(t, err, plan.ErrInvalidProposal)
+	_, err = Add(t.Context(), network, AddOptions{})
 	requireNames(t, findNames(t, network, runsCandidate), err, "n1", "n2", "n3")
 	// A block of an earlier process counts against no release that the node gets later.
 	for _, release := range []string{host.DefaultRelease, "candidate"} {
-		_, err = network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: release})
+		_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: release})
 		require.NoError(t, err)
 	}
 }
@@ -87,14 +89,14 @@ func TestRolloutStopsForAnInvalidBlockFromBeforeACrash(t *testing.T) {
 	t.Parallel()
 	network := startWithInvalidProposal(t)
 	applyShortFault(t, network, host.Kill, "n1")
-	_, err := network.Restart(t.Context(), RestartOptions{Selector: Selector{All: true}, Release: "candidate"})
-	require.ErrorIs(t, err, ErrInvalidProposal)
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, Release: "candidate"})
+	require.ErrorIs(t, err, plan.ErrInvalidProposal)
 }
 
 func TestRollbackIgnoresANodeThatHadDivergedOnItsRelease(t *testing.T) {
-	statuses := []NodeStatus{{Node: Node{Name: "n5", State: inventory.Active}, Release: host.DefaultRelease, Health: client.HealthDiverged}}
-	r := &rollout{RestartOptions: RestartOptions{Release: host.DefaultRelease}, isRollback: true}
-	require.NoError(t, r.checkDivergence(statuses))
-	r.isDone = map[string]bool{"n5": true}
-	require.ErrorIs(t, r.checkDivergence(statuses), ErrDiverged)
+	statuses := []inventory.NodeStatus{{Node: inventory.Node{Name: "n5", State: inventory.Active}, Release: host.DefaultRelease, Health: client.HealthDiverged}}
+	r := &plan.Rollout{RestartOptions: plan.RestartOptions{Release: host.DefaultRelease}, IsRollback: true}
+	require.NoError(t, r.CheckDivergence(statuses))
+	r.IsDone = map[string]bool{"n5": true}
+	require.ErrorIs(t, r.CheckDivergence(statuses), plan.ErrDiverged)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // Any stopped node may have been evicted, so the number of nodes on a release says nothing about a quorum of the roster.
@@ -13,13 +15,13 @@ func TestAgreementCheckDoesNotDependOnStoppedNodeCounts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startHaltingNetwork(t, true)
-			_, err := network.Add(t.Context(), AddOptions{})
+			_, err := Add(t.Context(), network, AddOptions{})
 			require.NoError(t, err)
-			_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames(upgraded...), Release: "candidate", Force: true})
+			_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames(upgraded...), Release: "candidate", Force: true})
 			require.NoError(t, err)
 			runDown(t, network)
-			_, err = network.Restart(t.Context(), RestartOptions{Selector: selectNames("n0"), Release: "candidate"})
-			require.ErrorIs(t, err, ErrDisagreement)
+			_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n0"), Release: "candidate"})
+			require.ErrorIs(t, err, plan.ErrDisagreement)
 			require.Equal(t, upgraded, findNames(t, network, runsCandidate))
 		})
 	}

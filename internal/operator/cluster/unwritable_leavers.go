@@ -4,21 +4,25 @@ import (
 	"context"
 	"slices"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // markUnwritableLeavers sets Unmanaged for those of leavers whose host can store no instruction, so that
 // they are announced on the other hosts and asked through their API.
-func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatus) error {
-	current, err := n.readState()
+func markUnwritableLeavers(ctx context.Context, network *apply.Executor, leavers []inventory.NodeStatus) error {
+	current, err := network.ReadState()
 	if err != nil {
 		return err
 	}
-	controlled := filterSlice(leavers, func(status NodeStatus) bool { return !isUncontrolled(status) })
-	group, namesByHost := n.groupByHost(current, mapSlice(controlled, func(status NodeStatus) Node { return status.Node }))
+	controlled := collections.Filter(leavers, func(status inventory.NodeStatus) bool { return !plan.IsUncontrolled(status) })
+	group, namesByHost := network.GroupByHost(current, collections.Map(controlled, func(status inventory.NodeStatus) inventory.Node { return status.Node }))
 	// The drain itself reports a failure.
-	unwritableByHost, _ := callHosts(ctx, group, actionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
+	unwritableByHost, _ := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) ([]string, error) {
 		return host.ListUnwritableTask.Call(ctx, target, namesByHost[address])
 	})
 	for index, leaver := range leavers {
@@ -31,9 +35,9 @@ func (n *Network) markUnwritableLeavers(ctx context.Context, leavers []NodeStatu
 
 // retireUnwritableLeavers stops those of leavers that markUnwritableLeavers has marked. If a host
 // cannot record that, its nodes have NodeStatus.MissedDrain.
-func (n *Network) retireUnwritableLeavers(ctx context.Context, leavers []NodeStatus) {
-	names := inventory.ListNames(filterSlice(leavers, func(status NodeStatus) bool { return status.IsUnwritable }))
-	if _, err := n.applyAction(ctx, host.ActionRequest{Action: host.Retire, Names: names}); err != nil {
-		n.ReportProgress("%v. Repeat the drain once that disk is writable", err)
+func retireUnwritableLeavers(ctx context.Context, network *apply.Executor, leavers []inventory.NodeStatus) {
+	names := inventory.ListNames(collections.Filter(leavers, func(status inventory.NodeStatus) bool { return status.IsUnwritable }))
+	if _, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Retire, Names: names}); err != nil {
+		network.ReportProgress("%v. Repeat the drain once that disk is writable", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestHostIsUninstalledAlthoughItCouldNotRecordTheDrain(t *testing.T) {
@@ -15,9 +16,9 @@ func TestHostIsUninstalledAlthoughItCouldNotRecordTheDrain(t *testing.T) {
 	first, full := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, full)
 	applyFault(t, network, host.Kill, "n1")
-	require.NoError(t, network.updateNodes(t.Context(), []string{"n1"}, func(entry *nodeEntry) { entry.State = inventory.Drained }))
-	current, err := network.readState()
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n1"}, func(entry *spec.NodeEntry) { entry.State = inventory.Drained }))
+	current, err := network.ReadState()
 	require.NoError(t, err)
-	require.NoError(t, network.uninstallHosts(t.Context(), network.newHostGroup(current, []string{full.address}), false))
+	require.NoError(t, uninstallHosts(t.Context(), network, network.NewHostGroup(current, []string{full.address}), false))
 	require.False(t, host.NewLocal(full.options).HasNodes())
 }

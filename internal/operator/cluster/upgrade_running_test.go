@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 )
 
 func TestUpUpgradesRunningNodes(t *testing.T) {
@@ -12,7 +13,7 @@ func TestUpUpgradesRunningNodes(t *testing.T) {
 	hosting := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 3, hosting)
 	addAgentRelease(t, hosting, "newer", "")
-	_, err := network.Up(t.Context(), UpOptions{ToRelease: "newer"})
-	upgraded := findNames(t, network, func(status NodeStatus) bool { return isRunning(status) && status.Release == "newer" })
+	_, err := Up(t.Context(), network, UpOptions{ToRelease: "newer"})
+	upgraded := findNames(t, network, func(status inventory.NodeStatus) bool { return isRunning(status) && status.Release == "newer" })
 	requireNames(t, upgraded, err, "n0", "n1", "n2")
 }

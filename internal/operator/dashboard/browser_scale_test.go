@@ -13,7 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 )
 
 var validatorCount = flag.Int("validators", 6, "real validators in TestPageFollowsRealValidators; 160 need 3 cores and 6 GiB")
@@ -32,7 +32,7 @@ func TestPageFollowsRealValidators(t *testing.T) {
 	t.Cleanup(func() { runCommand("down --delete") })
 	runCommand("up --nodes %d --sites 3 --accounts 10 --min-ready 1 --receive-interval 20ms", *validatorCount)
 	runCommand("transfer --from 1 --to 2 --amount 5")
-	network, err := cluster.Open(directory)
+	network, err := apply.OpenExecutor(directory)
 	require.NoError(t, err)
 	b.runActions(chromedp.Navigate(startDashboard(t, New(network, Options{PollInterval: time.Second})) + "#transfer=1:0"))
 	b.waitForCount("#grid .cell", *validatorCount)

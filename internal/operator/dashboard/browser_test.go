@@ -19,8 +19,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
@@ -89,19 +89,19 @@ func (b *browser) saveScreenshot() {
 // newFaultySource returns 2,000 nodes with every health: 80 consecutive unreachable ones, and others scattered.
 func newFaultySource(nodesPerHost int) *fakeSource {
 	source := newFakeSource(2000, nodesPerHost)
-	groups := make([]cluster.OutlierGroup, len(cluster.HealthValues))
+	groups := make([]inventory.OutlierGroup, len(plan.HealthValues))
 	for index := range source.report.Nodes {
 		node, healthIndex := &source.report.Nodes[index], 0
 		switch {
 		case index >= 400 && index < 480:
-			healthIndex = slices.Index(cluster.HealthValues, inventory.HealthUnreachable)
+			healthIndex = slices.Index(plan.HealthValues, inventory.HealthUnreachable)
 		case index%37 == 0:
 			healthIndex = index % len(groups)
 		case index%53 == 0:
 			node.LagMs = 700
 		}
-		node.Health = cluster.HealthValues[healthIndex]
-		groups[healthIndex] = cluster.OutlierGroup{
+		node.Health = plan.HealthValues[healthIndex]
+		groups[healthIndex] = inventory.OutlierGroup{
 			Health: node.Health, Reason: "set by the test", Nodes: append(groups[healthIndex].Nodes, node.Name), Sites: []string{node.Site}, Hosts: []string{node.Host},
 		}
 	}
@@ -116,7 +116,7 @@ func TestPageFollowsTwoThousandNodes(t *testing.T) {
 	b.waitForCount("#grid .site", 3)
 	b.waitForCount("#grid .host", 250)
 	b.saveScreenshot()
-	if count := evaluateScript[int](b, `new Set([...document.querySelectorAll("#grid .cell")].map(c => getComputedStyle(c, "::before").content)).size`); count != len(cluster.HealthValues)+1 {
+	if count := evaluateScript[int](b, `new Set([...document.querySelectorAll("#grid .cell")].map(c => getComputedStyle(c, "::before").content)).size`); count != len(plan.HealthValues)+1 {
 		t.Errorf("the cells have %d distinct symbols, expected one for each health and one for lag", count)
 	}
 
@@ -165,7 +165,7 @@ func TestHostileNamesStayText(t *testing.T) {
 	source.directory, node.Name, node.Site, node.Host = formatHostile("directory"), formatHostile("name"), formatHostile("site"), formatHostile("host")
 	node.Release, node.Reason, node.Detail.Proposer, node.Detail.Warnings = formatHostile("release"), formatHostile("reason"), node.Name, []string{formatHostile("warning")}
 	source.report.Nodes[1].Name, source.report.Nodes[1].Site, source.report.Nodes[1].Health = "__proto__", "constructor", "toString"
-	source.report.Outliers = []cluster.OutlierGroup{{Health: node.Health, Reason: node.Reason, Nodes: []string{node.Name}, Sites: []string{node.Site}, Hosts: []string{node.Host}}}
+	source.report.Outliers = []inventory.OutlierGroup{{Health: node.Health, Reason: node.Reason, Nodes: []string{node.Name}, Sites: []string{node.Site}, Hosts: []string{node.Host}}}
 	pageURL := startDashboard(t, New(source, frequentPollOptions))
 	b.runActions(chromedp.Navigate(pageURL + "#" + url.Values{"node": {node.Name}, "transfer": {winnerID}}.Encode()))
 	for selector, fields := range map[string]string{

@@ -24,8 +24,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 )
@@ -36,11 +37,11 @@ const (
 	responseTimeout      = 30 * time.Second
 )
 
-// Source is the read-only part of a *cluster.Network.
+// Source is the read-only part of a *apply.Executor.
 type Source interface {
 	GetDirectory() string
 	GetGenesis() (*chain.Genesis, error)
-	GetStatus(context.Context, cluster.Selector) (*cluster.Report, error)
+	GetStatus(context.Context, plan.Selector) (*observe.Report, error)
 	ReadEvents() ([]events.Event, error)
 }
 

@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/observe"
 )
 
 func TestRequestsFromOtherSitesAndWritesAreRefused(t *testing.T) {
 	dashboard := New(newFakeSource(0, 1), Options{AllowedHosts: []string{"ops.example"}})
-	dashboard.latest.Store(&pollResult{report: &cluster.Report{}})
+	dashboard.latest.Store(&pollResult{report: &observe.Report{}})
 	handler := dashboard.newHandler()
 	for _, test := range []struct {
 		method, host, path, fetchSite string
@@ -81,7 +81,7 @@ func TestBrowsersShareOnePoll(t *testing.T) {
 		if node, _ := fetchJSON[inventory.NodeStatus](t, url+"api/node?name=n4"); node.Host != "host4:7000" {
 			t.Fatalf("got node %+v, expected n4", node)
 		}
-		if targets, _ := fetchJSON[[]cluster.PrometheusTarget](t, url+"prometheus-targets"); len(targets) != 5 {
+		if targets, _ := fetchJSON[[]observe.PrometheusTarget](t, url+"prometheus-targets"); len(targets) != 5 {
 			t.Fatalf("got %d targets, expected 5", len(targets))
 		}
 	}

@@ -16,9 +16,10 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // fakeSource is a Source whose contents a test sets, with update once it is shared.
@@ -26,7 +27,7 @@ type fakeSource struct {
 	mutex     sync.Mutex
 	directory string
 	genesis   *chain.Genesis
-	report    cluster.Report
+	report    observe.Report
 	events    []events.Event
 	err       error
 	pollCount int
@@ -79,7 +80,7 @@ func (s *fakeSource) GetGenesis() (genesis *chain.Genesis, _ error) {
 }
 func (s *fakeSource) ReadEvents() ([]events.Event, error) { return s.events, nil }
 
-func (s *fakeSource) GetStatus(context.Context, cluster.Selector) (report *cluster.Report, err error) {
+func (s *fakeSource) GetStatus(context.Context, plan.Selector) (report *observe.Report, err error) {
 	s.update(func() {
 		s.pollCount++
 		report, err = new(s.report), s.err

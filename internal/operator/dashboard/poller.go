@@ -9,9 +9,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // Each list keeps its newest elements.
@@ -43,14 +44,14 @@ type overview struct {
 	AcceptedHeight *uint64 `json:"accepted_height"`
 	IsHeightStale  bool    `json:"is_height_stale"`
 	// Advice has what `status` prints about the network as a whole, the next step last.
-	Advice           []string               `json:"advice"`
-	RosterSize       int                    `json:"roster_size"`
-	Proposer         string                 `json:"proposer"`
-	PendingTransfers int                    `json:"pending_transfers"`
-	Nodes            []nodeSummary          `json:"nodes"`
-	Outliers         []cluster.OutlierGroup `json:"outliers"`
-	Samples          []sample               `json:"samples"`
-	Events           []eventSummary         `json:"events"`
+	Advice           []string                 `json:"advice"`
+	RosterSize       int                      `json:"roster_size"`
+	Proposer         string                   `json:"proposer"`
+	PendingTransfers int                      `json:"pending_transfers"`
+	Nodes            []nodeSummary            `json:"nodes"`
+	Outliers         []inventory.OutlierGroup `json:"outliers"`
+	Samples          []sample                 `json:"samples"`
+	Events           []eventSummary           `json:"events"`
 	// ConflictIDs are recent losers of nonce conflicts, oldest first.
 	ConflictIDs []string `json:"conflict_ids"`
 }
@@ -80,7 +81,7 @@ type pollResult struct {
 	encodedOverview []byte
 	genesisHash     chain.Hash
 	// report is empty until a poll succeeds.
-	report *cluster.Report
+	report *observe.Report
 }
 
 // poller accumulates the history of one network. It is not safe for concurrent use.
@@ -90,7 +91,7 @@ type poller struct {
 
 	overview     overview
 	genesisHash  chain.Hash
-	report       cluster.Report
+	report       observe.Report
 	details      map[string]*client.Status // by node name, from the latest successful poll
 	eventsReadAt time.Time
 	// lastConflictIDs has, by name, what each listed node last reported, also across polls that it missed.
@@ -111,7 +112,7 @@ func (p *poller) pollNetwork(ctx context.Context, now time.Time) *pollResult {
 }
 
 func (p *poller) updateOverview(ctx context.Context, now time.Time) error {
-	report, err := p.source.GetStatus(ctx, cluster.Selector{})
+	report, err := p.source.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return err
 	}
@@ -179,7 +180,7 @@ func (p *poller) recordIsolation(nodes []inventory.NodeStatus, now time.Time) {
 
 // renameStoppingNodes gives healthStopping to the nodes that report draining without leaving the
 // roster, which a node does during any graceful stop, such as a restart.
-func renameStoppingNodes(report *cluster.Report) {
+func renameStoppingNodes(report *observe.Report) {
 	isStopping := map[string]bool{}
 	for index, node := range report.Nodes {
 		if node.Health == client.HealthDraining && node.State == inventory.Active && !node.Unmanaged {
@@ -195,7 +196,7 @@ func renameStoppingNodes(report *cluster.Report) {
 }
 
 // summarizeNodes omits drained nodes, which never return and would fill the grid under churn.
-func (p *poller) summarizeNodes(report *cluster.Report) {
+func (p *poller) summarizeNodes(report *observe.Report) {
 	o := &p.overview
 	o.RosterSize, o.Proposer, o.PendingTransfers, o.Nodes, o.Advice = report.RosterSize, "", 0, nil, slices.Clone(report.Findings)
 	if report.Advice != "" {
@@ -223,7 +224,7 @@ func (p *poller) summarizeNodes(report *cluster.Report) {
 			o.Proposer = node.Detail.Proposer
 		}
 	}
-	o.Outliers = slices.DeleteFunc(slices.Clone(report.Outliers), func(group cluster.OutlierGroup) bool {
+	o.Outliers = slices.DeleteFunc(slices.Clone(report.Outliers), func(group inventory.OutlierGroup) bool {
 		return !slices.ContainsFunc(group.Nodes, func(name string) bool { return !isDrained[name] })
 	})
 }

@@ -14,7 +14,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -122,7 +121,7 @@ func TestHistoryIsBoundedAndEndsWithItsNetwork(t *testing.T) {
 func TestDrainedNodesAreOmitted(t *testing.T) {
 	source := newFakeSource(3, 1)
 	source.report.Nodes[0].State = inventory.Drained
-	source.report.Outliers = []cluster.OutlierGroup{{Reason: "drained", Nodes: []string{"n0"}}, {Reason: "paused", Nodes: []string{"n1"}}}
+	source.report.Outliers = []inventory.OutlierGroup{{Reason: "drained", Nodes: []string{"n0"}}, {Reason: "paused", Nodes: []string{"n1"}}}
 	document := pollAtSecond(t, &poller{source: source}, 1)
 	if len(document.Nodes) != 2 || len(document.Outliers) != 1 || document.Outliers[0].Reason != "paused" {
 		t.Errorf("got nodes %v and outliers %v, expected none for n0", document.Nodes, document.Outliers)

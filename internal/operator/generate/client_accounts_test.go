@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/payments/accountset"
 )
@@ -22,7 +23,7 @@ func TestChainLeavesClientAccountsUntouched(t *testing.T) {
 }
 
 func TestNetworkWithOnlyClientAccountsGetsNoChain(t *testing.T) {
-	network, err := cluster.New(t.TempDir())
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
 	_, err = CreateNetwork(t.Context(), network, cluster.UpOptions{NodeCount: 1, AccountCount: 10, ClientAccounts: accountset.NewPrefix(10)}, testOptions)
 	require.ErrorContains(t, err, "client accounts")

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/preload"
@@ -19,11 +20,11 @@ import (
 // the first archive node builds it from transfers that this machine signs.
 // CreateNetwork also accepts a network that has never started,
 // and finishes an interrupted call.
-func CreateNetwork(ctx context.Context, network *cluster.Network, upOptions cluster.UpOptions, options Options) (*preload.Report, error) {
+func CreateNetwork(ctx context.Context, network *apply.Executor, upOptions cluster.UpOptions, options Options) (*preload.Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	if err := network.Create(ctx, upOptions); err != nil {
+	if err := cluster.Create(ctx, network, upOptions); err != nil {
 		return nil, err
 	}
 	seed, seedErr := network.GetAccountSeed()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -18,15 +19,15 @@ import (
 
 var testOptions = Options{TransferCount: 200, BlockTransfers: 20}
 
-func newTestNetwork(t *testing.T) (*cluster.Network, cluster.UpOptions) {
-	network, err := cluster.New(t.TempDir())
+func newTestNetwork(t *testing.T) (*apply.Executor, cluster.UpOptions) {
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
 	executable := filepath.Join(t.TempDir(), "snownet") // No node starts.
 	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n"), 0o700))
 	return network, cluster.UpOptions{NodeCount: 3, AccountCount: 20, Parameters: buildTestParameters(), Executable: executable}
 }
 
-func checkNodes(t *testing.T, network *cluster.Network, report *preload.Report) {
+func checkNodes(t *testing.T, network *apply.Executor, report *preload.Report) {
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	genesis, err := network.GetGenesis()
@@ -58,7 +59,7 @@ func TestEveryNodeGetsTheHeadAndArchivesTheHistory(t *testing.T) {
 func TestArchivesOfOneHostShareNoFile(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
 	upOptions.ArchiveCount = new(3)
-	require.NoError(t, network.Create(t.Context(), upOptions))
+	require.NoError(t, cluster.Create(t.Context(), network, upOptions))
 	nodes, head := stageTestChain(t, network)
 	// A real segment is sealed only after 32 MiB. The installation does not read the contents.
 	const segmentPath = "history/0000000001000000.ascending.sealed"
@@ -73,7 +74,7 @@ func TestArchivesOfOneHostShareNoFile(t *testing.T) {
 	}
 }
 
-func stageTestChain(t *testing.T, network *cluster.Network) ([]inventory.Node, preload.Head) {
+func stageTestChain(t *testing.T, network *apply.Executor) ([]inventory.Node, preload.Head) {
 	nodes, err := network.ListNodes()
 	require.NoError(t, err)
 	local, err := network.ConnectHost(inventory.LocalHost)
@@ -91,7 +92,7 @@ func stageTestChain(t *testing.T, network *cluster.Network) ([]inventory.Node, p
 
 func TestInterruptedInstallationIsFinished(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
-	require.NoError(t, network.Create(t.Context(), upOptions))
+	require.NoError(t, cluster.Create(t.Context(), network, upOptions))
 	nodes, head := stageTestChain(t, network)
 	expected, err := preload.InstallChain(t.Context(), network, head, nodes[0], nil)
 	require.NoError(t, err)
@@ -102,7 +103,7 @@ func TestInterruptedInstallationIsFinished(t *testing.T) {
 
 func TestNetworkThatHasRunIsRefused(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
-	require.NoError(t, network.Create(t.Context(), upOptions))
+	require.NoError(t, cluster.Create(t.Context(), network, upOptions))
 	require.NoError(t, network.RecordEvent(events.Event{Action: events.Start, Nodes: []string{"n0"}}))
 	if _, err := CreateNetwork(t.Context(), network, upOptions, testOptions); err == nil || !strings.Contains(err.Error(), "already run") {
 		t.Fatalf("error is %v, expected a refusal", err)

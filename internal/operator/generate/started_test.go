@@ -12,8 +12,8 @@ import (
 
 func TestDownIsNoRun(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
-	require.NoError(t, network.Create(t.Context(), upOptions))
-	_, err := network.Down(t.Context(), cluster.DownOptions{})
+	require.NoError(t, cluster.Create(t.Context(), network, upOptions))
+	_, err := cluster.Down(t.Context(), network, cluster.DownOptions{})
 	require.NoError(t, err)
 	report, err := CreateNetwork(t.Context(), network, upOptions, testOptions)
 	require.NoError(t, err)
@@ -22,7 +22,7 @@ func TestDownIsNoRun(t *testing.T) {
 
 func TestStartThatTheTimelineLacksIsARun(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
-	require.NoError(t, network.Create(t.Context(), upOptions))
+	require.NoError(t, cluster.Create(t.Context(), network, upOptions))
 	local, err := network.ConnectHost(inventory.LocalHost)
 	require.NoError(t, err)
 	for _, action := range []host.Action{host.Start, host.Kill} {

@@ -17,15 +17,15 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/agent"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestHostReceivesSignedTransfersAndNoAccountKey(t *testing.T) {
 	network, upOptions := newTestNetwork(t)
 	require.NoError(t, network.Init())
 	server, err := agent.NewServer(host.Options{
-		RootDirectory: t.TempDir(), CredentialFile: filepath.Join(network.GetDirectory(), cluster.CredentialFileName),
+		RootDirectory: t.TempDir(), CredentialFile: filepath.Join(network.GetDirectory(), spec.CredentialFileName),
 	}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	received := make(chan []byte, 1)

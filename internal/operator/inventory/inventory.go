@@ -3,7 +3,7 @@
 //
 // An Inventory is a value: package cluster fills it from the launcher's records, the hosts' reports
 // and the roster. The policy functions are pure. Their answer holds only while no other command
-// changes a node, so cluster.Network.Reserve evaluates them and records the reservation in one step.
+// changes a node, so apply.Executor.TryReserve evaluates them and records the reservation in one step.
 //
 // Probe is the only I/O here.
 package inventory
@@ -24,6 +24,8 @@ type Inventory struct {
 	Theta float64
 	// ArchiveCount is the number of archive nodes with which the network was created.
 	ArchiveCount int
+	// IsMember holds the names in the roster. It is nil if no node listed them.
+	IsMember map[string]bool
 	// SilentHosts maps each host that may hold validators, and did not answer, to the cause. It may
 	// hold nodes that are not in Nodes.
 	SilentHosts map[string]string

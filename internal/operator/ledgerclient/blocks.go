@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -54,7 +54,7 @@ func (c *Client) StreamBlocks(ctx context.Context, from, to uint64) iter.Seq2[cl
 
 // listHolders returns the API URLs of the nodes that report the block at height, highest first.
 func (c *Client) listHolders(ctx context.Context, height uint64) (urls []string, err error) {
-	report, err := c.network.GetStatus(ctx, cluster.Selector{})
+	report, err := c.network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return nil, err
 	} else if report.HealthCounts[inventory.HealthStopped] == len(report.Nodes) {

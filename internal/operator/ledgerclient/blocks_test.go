@@ -7,8 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // silentAgentNetwork has one node whose agent does not answer, and one that has pruned heights 1 to 4.
@@ -17,8 +18,8 @@ type silentAgentNetwork struct {
 	silentName string
 }
 
-func (n silentAgentNetwork) GetStatus(context.Context, cluster.Selector) (*cluster.Report, error) {
-	return &cluster.Report{UnreachableHosts: map[string]string{"archive-host": "connection refused"}, Nodes: []inventory.NodeStatus{
+func (n silentAgentNetwork) GetStatus(context.Context, plan.Selector) (*observe.Report, error) {
+	return &observe.Report{UnreachableHosts: map[string]string{"archive-host": "connection refused"}, Nodes: []inventory.NodeStatus{
 		{Node: inventory.Node{Name: n.silentName, APIURL: n.Nodes[0].URL, State: inventory.Active, Archive: true}, HostUnreachable: true},
 		{Detail: &client.Status{AcceptedHeight: 9, HistoryFromHeight: 5}},
 	}}, nil

@@ -29,9 +29,11 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/httpclient"
@@ -39,7 +41,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// Network is the part of a *cluster.Network that this package uses.
+// Network is the part of a *apply.Executor that this package uses.
 type Network interface {
 	GetEnvironment() process.Environment
 	GetDirectory() string
@@ -51,7 +53,7 @@ type Network interface {
 	ListRunningNodes(ctx context.Context) ([]inventory.Node, error)
 	ListHosts() ([]inventory.HostRecord, error)
 	ConnectHost(address string) (host.Host, error)
-	GetStatus(ctx context.Context, selector cluster.Selector) (*cluster.Report, error)
+	GetStatus(ctx context.Context, selector plan.Selector) (*observe.Report, error)
 }
 
 // displacementTimeout bounds the probe of a stopped node's address. A free port refuses it at once.
@@ -212,12 +214,12 @@ func (c *Client) openPool(ctx context.Context) (*client.Pool, error) {
 }
 
 func (c *Client) isStopped(ctx context.Context) bool {
-	report, err := c.network.GetStatus(ctx, cluster.Selector{})
+	report, err := c.network.GetStatus(ctx, plan.Selector{})
 	return err == nil && report.HealthCounts[inventory.HealthStopped] == len(report.Nodes)
 }
 
 func (c *Client) getLeaseDirectory() string {
-	return filepath.Join(c.network.GetDirectory(), cluster.LeaseDirectoryName)
+	return filepath.Join(c.network.GetDirectory(), spec.LeaseDirectoryName)
 }
 
 func (c *Client) getLeasePath(name string) string { return filepath.Join(c.getLeaseDirectory(), name) }

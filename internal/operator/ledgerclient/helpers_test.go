@@ -9,9 +9,10 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/process"
@@ -52,9 +53,9 @@ func (n *testNetwork) ListNodes() (nodes []inventory.Node, _ error) {
 	return nodes, nil
 }
 
-func (n *testNetwork) GetStatus(context.Context, cluster.Selector) (*cluster.Report, error) {
+func (n *testNetwork) GetStatus(context.Context, plan.Selector) (*observe.Report, error) {
 	nodes, err := n.ListNodes()
-	report := &cluster.Report{}
+	report := &observe.Report{}
 	for index, node := range nodes {
 		status := n.Nodes[index].GetStatus()
 		report.Nodes = append(report.Nodes, inventory.NodeStatus{Node: node, Health: status.Health, Detail: &status})

@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api/apitest"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -103,7 +103,7 @@ func TestNoOutcomeOfAStalledNodeIsFinal(t *testing.T) {
 	dropped := startPaidNetwork(t)
 	dropped.Nodes[0].SetHealth(client.HealthStalled)
 	ledger := openCommand(t, t.TempDir(), dropped)
-	report, err := ledger.network.GetStatus(t.Context(), cluster.Selector{})
+	report, err := ledger.network.GetStatus(t.Context(), plan.Selector{})
 	require.NoError(t, err)
 	found := LookUpTransfer(t.Context(), report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment})
 	require.Equal(t, StatusUnavailable, found.Subject.Status)
@@ -127,7 +127,7 @@ func TestCommandsIgnoreAHigherNodeOfADroppedEpoch(t *testing.T) {
 	dropped.Nodes[0].SetHealth(client.HealthStalled)
 	recovered := dropped.StartFork(t, 1, 7)
 	ledger := openCommand(t, directory, dropped, recovered)
-	report, err := ledger.network.GetStatus(t.Context(), cluster.Selector{})
+	report, err := ledger.network.GetStatus(t.Context(), plan.Selector{})
 	require.NoError(t, err)
 	require.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment}).Subject.Status)
 	for block, err := range ledger.StreamBlocks(t.Context(), 2, 2) {

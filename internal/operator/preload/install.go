@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -32,7 +32,7 @@ const (
 
 // installer gives a staged chain to the nodes of a network.
 type installer struct {
-	network *cluster.Network
+	network *apply.Executor
 	head    Head
 	// source is the node whose host has staged the chain.
 	source inventory.Node
@@ -41,7 +41,7 @@ type installer struct {
 }
 
 // InstallChain gives head to source first, which makes a repeated command keep the staged chain.
-func InstallChain(ctx context.Context, network *cluster.Network, head Head, source inventory.Node, nodes []inventory.Node) (*Report, error) {
+func InstallChain(ctx context.Context, network *apply.Executor, head Head, source inventory.Node, nodes []inventory.Node) (*Report, error) {
 	i := installer{network: network, head: head, source: source}
 	snapshot, err := i.downloadSnapshot(ctx)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -24,7 +24,7 @@ type StageFunc func(ctx context.Context, sourceHost host.Host, sourceName string
 
 // FillNetwork stages a chain and installs it. It calls recordInstalled, which may be nil, while the
 // installation can still be repeated.
-func FillNetwork(ctx context.Context, network *cluster.Network, stage StageFunc, recordInstalled func() error) (report *Report, err error) {
+func FillNetwork(ctx context.Context, network *apply.Executor, stage StageFunc, recordInstalled func() error) (report *Report, err error) {
 	// The lock file is in the genesis directory so that it is deleted with the network.
 	lock, err := network.Environment.Files.Lock(filepath.Join(network.GetDirectory(), host.GenesisDirectoryName, "generate.lock"))
 	if err != nil {
@@ -81,7 +81,7 @@ type Report struct {
 
 // listUnstartedNodes returns all nodes, and fails if one has ever run. It asks the hosts too, because
 // the timeline lacks what other directories did.
-func listUnstartedNodes(ctx context.Context, network *cluster.Network) ([]inventory.Node, error) {
+func listUnstartedNodes(ctx context.Context, network *apply.Executor) ([]inventory.Node, error) {
 	timeline, timelineErr := network.ReadEvents()
 	current, err := network.GetInventory(ctx)
 	if err := errors.Join(timelineErr, err); err != nil {

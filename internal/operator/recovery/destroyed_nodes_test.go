@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 )
@@ -21,7 +21,7 @@ func (readOnlyTaskHost) RunTask(context.Context, host.AnyTask, json.RawMessage) 
 }
 
 func TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords(t *testing.T) {
-	network, err := cluster.New(t.TempDir())
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
 	guard, plan := buildSituation("iiwwww")
 	plan.Survivors, guard.destroyedNodes = []string{"n0", "n1"}, []string{"n2", "n3", "n4", "n5"}
@@ -42,7 +42,7 @@ func TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords(t *testing.T) {
 }
 
 func TestDestroyedNodeNeedNotChangeItsRelease(t *testing.T) {
-	network, err := cluster.New(t.TempDir())
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
 	guard, _ := buildSituation("i")
 	emptyHost := host.NewLocal(host.Options{RootDirectory: t.TempDir()})

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/httpclient"
 )
 
@@ -76,7 +76,7 @@ type quorumGuard struct {
 	// hasIntactFiles is true for those of them whose disks are only full, or have data under another label.
 	hasIntactFiles map[string]bool
 	// recorded also has the replaced instances that Options.Destroyed names.
-	recorded cluster.RecoveryRecord
+	recorded spec.RecoveryRecord
 }
 
 // isQuorumLasting reports whether a serving quorum outlasts the joins that the chain has scheduled, whose

@@ -11,9 +11,10 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/storage/label"
 )
 
@@ -65,7 +66,7 @@ func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 	guard, plan := buildSituation("iiiuuu")
 	plan.knownEpoch = 1
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the roster of epoch 1 is unknown")
-	guard.recorded = cluster.RecoveryRecord{Epoch: 1, Members: []string{"n3", "n4", "n5"}}
+	guard.recorded = spec.RecoveryRecord{Epoch: 1, Members: []string{"n3", "n4", "n5"}}
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
 	guard.destroyedNodes = []string{"n3", "n4", "n5"}
 	require.NoError(t, guard.checkPlan(plan))
@@ -117,10 +118,10 @@ func TestDestroyedHostsCountAsStoppedUnlessTheyAnswer(t *testing.T) {
 }
 
 func TestOperatorNamesTheReleaseUnlessOnlyOneCanBeRunning(t *testing.T) {
-	newRelease := func(name string, peerProtocol, nodeCount int) cluster.ReleaseSummary {
-		return cluster.ReleaseSummary{Release: host.Release{Name: name, PeerProtocol: peerProtocol}, NodeCount: nodeCount}
+	newRelease := func(name string, peerProtocol, nodeCount int) observe.ReleaseSummary {
+		return observe.ReleaseSummary{Release: host.Release{Name: name, PeerProtocol: peerProtocol}, NodeCount: nodeCount}
 	}
-	releases := []cluster.ReleaseSummary{newRelease("first", 1, 0), newRelease("good", p2p.ProtocolVersion, 0), newRelease("new", p2p.ProtocolVersion, 3)}
+	releases := []observe.ReleaseSummary{newRelease("first", 1, 0), newRelease("good", p2p.ProtocolVersion, 0), newRelease("new", p2p.ProtocolVersion, 3)}
 	for name, expected := range map[string]string{"": "new", "good": "good"} {
 		chosen, err := chooseRelease(name, releases, false)
 		require.NoError(t, err)

@@ -15,9 +15,12 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -58,11 +61,11 @@ type Report struct {
 
 // recoverer holds the state of one call of Recover.
 type recoverer struct {
-	network  *cluster.Network
+	network  *apply.Executor
 	genesis  *chain.Genesis
 	options  Options
 	beganAt  time.Time
-	releases []cluster.ReleaseSummary
+	releases []observe.ReleaseSummary
 	release  host.Release
 	// stoppedAt is when the last node was stopped from which an old validator could get a block.
 	stoppedAt time.Time
@@ -87,12 +90,12 @@ type recoverer struct {
 // Recover stops the network, makes and applies a Plan, and starts the network again. After an
 // error the nodes may be stopped; calling Recover again finishes the work. A network in which a
 // quorum serves is otherwise left alone.
-func Recover(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
+func Recover(ctx context.Context, network *apply.Executor, options Options) (*Report, error) {
 	genesis, err := network.GetGenesis()
 	if err != nil {
 		return nil, err
 	}
-	ctx, endRecovery, err := network.BeginRecovery(ctx)
+	ctx, endRecovery, err := cluster.BeginRecovery(ctx, network)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +106,7 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	}
 	for firstHeight, _ := r.guard.GetHead(); r.guard.HasServingQuorum() && !options.Force; {
 		if r.guard.isQuorumLasting(firstHeight + genesis.Parameters.Depth + undecidedBlockMargin) {
-			return &Report{}, network.FinishRecovery(ctx)
+			return &Report{}, cluster.FinishRecovery(ctx, network)
 		}
 		clock.Sleep(ctx, contactPollInterval)
 		if err := r.updateGuard(ctx); err != nil {
@@ -126,14 +129,14 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 	}))
 
 	network.ReportProgress("stopping all nodes")
-	if _, err := network.Down(ctx, cluster.DownOptions{}); err != nil {
+	if _, err := cluster.Down(ctx, network, cluster.DownOptions{}); err != nil {
 		network.ReportProgress("%v", err) // The guard decides whether the nodes that were not stopped matter.
 	}
-	if err := network.MigrateNodes(ctx, r.release.Name); err != nil {
+	if err := cluster.MigrateNodes(ctx, network, r.release.Name); err != nil {
 		return nil, err
 	}
 	r.stoppedAt = time.Now()
-	if err := network.CreateRestoredNodes(ctx, r.release.Name, r.guard.destroyedNodes); err != nil {
+	if err := cluster.CreateRestoredNodes(ctx, network, r.release.Name, r.guard.destroyedNodes); err != nil {
 		return nil, fmt.Errorf("create the nodes of restored data directories: %w; no epoch was started, and the nodes stay stopped", err)
 	}
 	r.guard.waitUntilUnmanagedStall(ctx)
@@ -144,13 +147,13 @@ func Recover(ctx context.Context, network *cluster.Network, options Options) (*R
 		}
 		return r.applyPlan(ctx)
 	})
-	if cause := context.Cause(ctx); errors.Is(cause, cluster.ErrNetworkStopped) {
+	if cause := context.Cause(ctx); errors.Is(cause, spec.ErrNetworkStopped) {
 		return nil, cause
 	} else if err != nil {
 		return nil, err
 	}
 	expectedShare := float64(len(r.nodes)-len(r.report.Forked)) / float64(len(r.members))
-	return r.report, network.StartRecovered(ctx, cluster.DefaultMinReady*expectedShare)
+	return r.report, cluster.StartRecovered(ctx, network, cluster.DefaultMinReady*expectedShare)
 }
 
 // planRecovery sets the report's Plan. Before it settles for a new epoch, it looks for validators that still run.
@@ -296,7 +299,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 		}
 	}
 	if err == nil && plan.StartsEpoch {
-		err = r.network.RecordRecovery(ctx, cluster.RecoveryRecord{Epoch: plan.Epoch, Members: plan.Survivors, DestroyedInstances: r.guard.recorded.DestroyedInstances})
+		err = r.network.RecordRecovery(ctx, spec.RecoveryRecord{Epoch: plan.Epoch, Members: plan.Survivors, DestroyedInstances: r.guard.recorded.DestroyedInstances})
 	}
 	if err == nil && plan.StartsEpoch {
 		err = r.waitUntilOldAnswersAreUnconfirmed(ctx)
@@ -311,7 +314,7 @@ func (r *recoverer) applyPlan(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again, and name a node whose disk cannot be repaired with --destroyed", err)
 	}
-	if err := r.network.ReplaceLostArchives(ctx, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
+	if err := cluster.ReplaceLostArchives(ctx, r.network, r.guard.Inventory, r.guard.listLostNodes(), plan.Survivors); err != nil {
 		return fmt.Errorf("%w; run 'snownet recover' again", err)
 	}
 	return context.Cause(ctx)
@@ -356,7 +359,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
-	if guard.recorded, err = r.network.FetchRecoveryRecord(ctx, guard.Inventory); err != nil {
+	if guard.recorded, err = cluster.FetchRecoveryRecord(ctx, r.network, guard.Inventory); err != nil {
 		return err
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.

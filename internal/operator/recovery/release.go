@@ -7,9 +7,9 @@ import (
 	"io"
 	"slices"
 
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -67,8 +67,8 @@ func ServeTip(environment process.Environment, rootDirectory string, input io.Re
 
 // chooseRelease returns the named release. Without a name, it returns the only one that the nodes
 // can be running: if they run several, the survivors may all be on a faulty one.
-func chooseRelease(name string, releases []cluster.ReleaseSummary, hasUnknownNodes bool) (host.Release, error) {
-	candidates := slices.DeleteFunc(slices.Clone(releases), func(release cluster.ReleaseSummary) bool {
+func chooseRelease(name string, releases []observe.ReleaseSummary, hasUnknownNodes bool) (host.Release, error) {
+	candidates := slices.DeleteFunc(slices.Clone(releases), func(release observe.ReleaseSummary) bool {
 		return name != "" && release.Name != name || name == "" && release.NodeCount == 0 && !hasUnknownNodes
 	})
 	if len(candidates) == 0 {
@@ -91,9 +91,9 @@ func chooseRelease(name string, releases []cluster.ReleaseSummary, hasUnknownNod
 // listNodesToMove returns the nodes that must run trusted. A release with another peer protocol could not
 // read the blocks that trusted builds. In a new epoch that is every node: its roster begins so small that a
 // minority of the old one, on a faulty release, can be its quorum.
-func listNodesToMove(nodes []inventory.NodeStatus, releases []cluster.ReleaseSummary, trusted host.Release, startsEpoch bool) []inventory.NodeStatus {
+func listNodesToMove(nodes []inventory.NodeStatus, releases []observe.ReleaseSummary, trusted host.Release, startsEpoch bool) []inventory.NodeStatus {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node inventory.NodeStatus) bool {
-		index := slices.IndexFunc(releases, func(release cluster.ReleaseSummary) bool { return release.Name == node.Release })
+		index := slices.IndexFunc(releases, func(release observe.ReleaseSummary) bool { return release.Name == node.Release })
 		return index < 0 || node.Release == trusted.Name || !startsEpoch && releases[index].PeerProtocol == trusted.PeerProtocol
 	})
 }

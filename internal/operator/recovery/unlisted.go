@@ -13,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -85,7 +84,7 @@ func (r *recoverer) addKnownPeers(ctx context.Context, guard *quorumGuard) {
 		for peerIndex, peer := range slices.Concat(book.Members, book.Peers) {
 			node := inventory.Node{Name: peer.Name, Site: peer.Site, APIURL: peer.APIURL, PeerAddress: peer.Address, State: inventory.Active, Unmanaged: true}
 			// The Plan has the rosters of the other disks. A node that the launcher named and no longer lists has left.
-			if isWiped && peerIndex < len(book.Members) && !cluster.IsLauncherName(peer.Name) {
+			if isWiped && peerIndex < len(book.Members) && !inventory.IsLauncherName(peer.Name) {
 				members = append(members, node)
 			} else {
 				others = append(others, node)
@@ -145,7 +144,7 @@ func (r *recoverer) checkNoNodeIsAhead() error {
 func (g quorumGuard) checkUnmanagedAnswer(plan *Plan) error {
 	names := inventory.ListNames(g.Filter(func(node inventory.NodeStatus) bool { return node.Unmanaged }))
 	for _, member := range slices.Concat(plan.rosters...) {
-		if !cluster.IsLauncherName(member.Name) {
+		if !inventory.IsLauncherName(member.Name) {
 			names = append(names, member.Name)
 		}
 	}

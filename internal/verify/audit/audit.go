@@ -29,10 +29,11 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/verify/finding"
@@ -65,7 +66,7 @@ type network interface {
 	GetProbeAccount(ctx context.Context) (uint32, error)
 	GetAnnouncedEpoch() (uint32, error)
 	ReadEvents() (events.Timeline, error)
-	ReadStoredHead(ctx context.Context, node inventory.Node) (cluster.StoredHead, error)
+	ReadStoredHead(ctx context.Context, node inventory.Node) (observe.StoredHead, error)
 }
 
 // auditor holds the state of one audit. One goroutine owns the reference chain and the list of nodes.
@@ -114,7 +115,7 @@ type auditor struct {
 
 // Run audits network, and reports progress through network.ReportProgress. Violations and missing
 // evidence are in the Report. An error means that the audit itself failed, or that ctx ended.
-func Run(ctx context.Context, network *cluster.Network, options Options) (*Report, error) {
+func Run(ctx context.Context, network *apply.Executor, options Options) (*Report, error) {
 	auditor, err := newAuditor(clusterNetwork{network, events.NewFollower(network.GetEventLog())}, options, network.ReportProgress)
 	if err != nil {
 		return nil, err
@@ -268,7 +269,7 @@ func (a *auditor) releaseResources() {
 
 // clusterNetwork is the network of a real directory.
 type clusterNetwork struct {
-	*cluster.Network
+	*apply.Executor
 	follower *events.Follower
 }
 
@@ -276,7 +277,7 @@ func (n clusterNetwork) ReadEvents() (events.Timeline, error) { return n.followe
 
 // GetAnnouncedEpoch also counts an epoch that the directory knows only from earlier answers.
 func (n clusterNetwork) GetAnnouncedEpoch() (uint32, error) {
-	ledger, err := ledgerclient.New(n.Network)
+	ledger, err := ledgerclient.New(n.Executor)
 	if err != nil {
 		return 0, err
 	}
@@ -285,7 +286,7 @@ func (n clusterNetwork) GetAnnouncedEpoch() (uint32, error) {
 
 // GetProbeAccount returns the highest account that belongs to no client or customer.
 func (n clusterNetwork) GetProbeAccount(ctx context.Context) (uint32, error) {
-	ledger, err := ledgerclient.New(n.Network)
+	ledger, err := ledgerclient.New(n.Executor)
 	if err != nil {
 		return 0, err
 	}

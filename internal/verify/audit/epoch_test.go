@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -40,16 +41,16 @@ func TestReferenceChainOmitsBlocksBelowTheAnnouncedEpoch(t *testing.T) {
 
 func TestAuditUsesTheEpochOfEarlierAnswers(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "network")
-	network, err := cluster.New(directory)
+	network, err := apply.NewExecutor(directory)
 	require.NoError(t, err)
-	require.NoError(t, network.Create(t.Context(), cluster.UpOptions{NodeCount: 1, AccountCount: 10}))
+	require.NoError(t, cluster.Create(t.Context(), network, cluster.UpOptions{NodeCount: 1, AccountCount: 10}))
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "leases"), 0o700))
 	record := map[string]any{"version": 1, "genesis_hash": genesis.Hash, "answered_height": 5, "answer_epoch": 2}
 	require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(directory, "leases", "height.json"), record))
 
-	auditor, err := newAuditor(clusterNetwork{Network: network}, Options{}, t.Logf)
+	auditor, err := newAuditor(clusterNetwork{Executor: network}, Options{}, t.Logf)
 	require.NoError(t, err)
 	defer auditor.releaseResources()
 	require.EqualValues(t, 2, auditor.announcedEpoch)

@@ -21,9 +21,9 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -270,7 +270,7 @@ func (n *fakeNetwork) ReadEvents() (timeline events.Timeline, err error) {
 	return timeline, nil
 }
 
-func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (head cluster.StoredHead, err error) {
+func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (head observe.StoredHead, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	node := n.nodes[slices.IndexFunc(n.nodes, func(node *fakeNode) bool { return node.name == record.Name })]

@@ -5,11 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestArchiveCheckReturnsTheStatusError(t *testing.T) {
-	network, err := cluster.New(t.TempDir())
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
-	require.ErrorIs(t, (&Suite{network: network}).checkArchivesServe(t.Context()), cluster.ErrNoNetwork)
+	require.ErrorIs(t, (&Suite{network: network}).checkArchivesServe(t.Context()), spec.ErrNoNetwork)
 }

@@ -21,8 +21,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/cli"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/verify/conformance"
@@ -43,23 +45,23 @@ func TestMain(m *testing.M) {
 }
 
 // startNetwork starts a network of one validator.
-func startNetwork(t *testing.T, balance uint64) (*cluster.Network, inventory.Node) {
+func startNetwork(t *testing.T, balance uint64) (*apply.Executor, inventory.Node) {
 	if testing.Short() {
 		t.Skip("starts a validator process")
 	}
 	t.Parallel()
-	network, err := cluster.New(t.TempDir())
+	network, err := apply.NewExecutor(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		_, err := network.Down(context.Background(), cluster.DownOptions{Delete: true})
+		_, err := cluster.Down(context.Background(), network, cluster.DownOptions{Delete: true})
 		require.NoError(t, err)
 	})
-	report, err := network.Up(t.Context(), cluster.UpOptions{NodeCount: 1, AccountCount: accountCount, Balance: &balance})
+	report, err := cluster.Up(t.Context(), network, cluster.UpOptions{NodeCount: 1, AccountCount: accountCount, Balance: &balance})
 	require.NoError(t, err)
 	return network, report.Nodes[0].Node
 }
 
-func runCheckCommand(t *testing.T, network *cluster.Network) (report conformance.Report, exitStatus int) {
+func runCheckCommand(t *testing.T, network *apply.Executor) (report conformance.Report, exitStatus int) {
 	var stdout bytes.Buffer
 	exitStatus = cli.Execute(t.Context(), []string{"check", "--json", "--dir", network.GetDirectory()}, nil, &stdout, io.Discard)
 	require.NoError(t, json.Unmarshal(stdout.Bytes(), &report))
@@ -96,7 +98,7 @@ func startProxy(t *testing.T, node inventory.Node, edit func(path string, answer
 	return node
 }
 
-func openSuite(t *testing.T, network *cluster.Network) *conformance.Suite {
+func openSuite(t *testing.T, network *apply.Executor) *conformance.Suite {
 	suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(2*len(conformance.ListCheckNames())))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, suite.Close(context.Background())) })
@@ -117,7 +119,7 @@ func TestCorrectNodePassesAndKeepsItsBalances(t *testing.T) {
 		require.Equal(t, "1099511627776", text, "account %d", index)
 	}
 
-	_, err = network.Stop(t.Context(), cluster.Selector{All: true})
+	_, err = cluster.Stop(t.Context(), network, plan.Selector{All: true})
 	require.NoError(t, err)
 	_, exitStatus = runCheckCommand(t, network)
 	require.Equal(t, 3, exitStatus, "a stopped network")

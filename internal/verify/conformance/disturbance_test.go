@@ -23,6 +23,8 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/verify/conformance"
@@ -64,7 +66,7 @@ func TestRefundThatCouldNotBeRecordedIsPaidOnce(t *testing.T) {
 		suite, err := conformance.Open(t.Context(), network, accountset.NewPrefix(4))
 		require.NoError(t, err)
 		invertFirstByte := func() {
-			paths, err := filepath.Glob(filepath.Join(network.GetDirectory(), cluster.LeaseDirectoryName, "*.refunds"))
+			paths, err := filepath.Glob(filepath.Join(network.GetDirectory(), spec.LeaseDirectoryName, "*.refunds"))
 			if assert.NoError(t, err) && assert.Len(t, paths, 1) {
 				data, err := os.ReadFile(paths[0])
 				assert.NoError(t, err)
@@ -120,7 +122,7 @@ func TestFirstReadsCoverEarlierCommands(t *testing.T) {
 
 func TestUnavailableHistoryFailsOnlyWhileArchiveServes(t *testing.T) {
 	network, node := startNetwork(t, 1000)
-	_, err := network.Add(t.Context(), cluster.AddOptions{Count: 2, Archive: true})
+	_, err := cluster.Add(t.Context(), network, cluster.AddOptions{Count: 2, Archive: true})
 	require.NoError(t, err)
 	suite := openSuite(t, network)
 	proxy := startProxy(t, node, func(path string, answer *response) {
@@ -129,7 +131,7 @@ func TestUnavailableHistoryFailsOnlyWhileArchiveServes(t *testing.T) {
 		}
 	})
 	require.Equal(t, finding.Fail, suite.RunNamedCheck(t.Context(), "history", proxy, 0).Verdict)
-	_, err = network.Stop(t.Context(), cluster.Selector{Names: []string{"n2"}})
+	_, err = cluster.Stop(t.Context(), network, plan.Selector{Names: []string{"n2"}})
 	require.NoError(t, err)
 	result := suite.RunNamedCheck(t.Context(), "history", proxy, 0)
 	require.Equal(t, finding.Unchecked, result.Verdict, result.Message)

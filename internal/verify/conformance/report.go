@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -61,6 +60,6 @@ func (r *Report) Format() string {
 			}
 		}
 	}
-	fmt.Fprintf(&text, "check: %s (%d checks on %s)\n", r.Verdict, len(checks), cluster.FormatNodeCount(len(r.Nodes)))
+	fmt.Fprintf(&text, "check: %s (%d checks on %s)\n", r.Verdict, len(checks), inventory.FormatNodeCount(len(r.Nodes)))
 	return text.String()
 }

@@ -18,9 +18,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/clock"
@@ -51,7 +52,7 @@ var checks = slices.Concat(ledgerChecks, signatureChecks, inputChecks, readCheck
 // Suite runs the checks on one node at a time, and remembers answers from one node to the next.
 // It is not safe for concurrent use.
 type Suite struct {
-	network    *cluster.Network
+	network    *apply.Executor
 	ledger     *ledgerclient.Client
 	genesis    *chain.Genesis
 	seed       keys.Seed
@@ -68,7 +69,7 @@ type Suite struct {
 }
 
 // Open leases accounts, or else spare ones if that set is empty. The caller must call Close.
-func Open(ctx context.Context, network *cluster.Network, accounts accountset.Set) (*Suite, error) {
+func Open(ctx context.Context, network *apply.Executor, accounts accountset.Set) (*Suite, error) {
 	ledger, ledgerErr := ledgerclient.New(network)
 	seed, seedErr := network.GetAccountSeed()
 	nodes, nodesErr := network.ListNodes()
@@ -194,7 +195,7 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 
 // checkArchivesServe returns an error if a node may be right to answer 503 for history that it lacks.
 func (s *Suite) checkArchivesServe(ctx context.Context) error {
-	statuses, err := s.network.GetStatus(ctx, cluster.Selector{})
+	statuses, err := s.network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return err
 	}

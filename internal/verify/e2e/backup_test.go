@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/backup"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
@@ -202,7 +203,7 @@ func TestBackupFromAnAttachedDirectoryNeedsTheCustomersNames(t *testing.T) {
 	require.NoError(t, os.WriteFile(balancesPath, []byte("name,balance\nshop,10.00\nbank,5.00\n"), 0o600))
 	n.runCommand("up --hosts %s --nodes 1 --accounts %d --balances %s", hostsPath, accountCount, balancesPath)
 	attached := newNetwork(t)
-	attached.runCommand("attach %s", filepath.Join(n.directory, cluster.OperatorFileName))
+	attached.runCommand("attach %s", filepath.Join(n.directory, spec.OperatorFileName))
 	attached.startCommand("backup %s", location).expectExit(1, "lacks the names of 2 of the network's customers")
 	attached.runCommand("backup %s --force", t.TempDir())
 

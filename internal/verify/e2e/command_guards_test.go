@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 )
@@ -40,9 +41,9 @@ func TestDownExitsUncheckedIfAHostWithoutListedNodesIsSilent(t *testing.T) {
 
 func TestRecoverRefusesBesideAnotherRecovery(t *testing.T) {
 	n := startNetwork(t, 1)
-	network, err := cluster.Open(n.directory)
+	network, err := apply.OpenExecutor(n.directory)
 	require.NoError(t, err)
-	_, endRecovery, err := network.BeginRecovery(n.ctx)
+	_, endRecovery, err := cluster.BeginRecovery(n.ctx, network)
 	require.NoError(t, err)
 	defer endRecovery()
 	n.startCommand("recover --yes").expectExit(1, "another recovery is running")

@@ -17,9 +17,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -82,9 +82,9 @@ func TestConcurrentCommands(t *testing.T) {
 	}
 }
 
-func (n *testNetwork) getReport() cluster.Report {
+func (n *testNetwork) getReport() observe.Report {
 	n.t.Helper()
-	return decodeOutput[cluster.Report](n.runCommand("status"))
+	return decodeOutput[observe.Report](n.runCommand("status"))
 }
 
 // waitForSettledNodes returns the present nodes once all of them vote and serve.

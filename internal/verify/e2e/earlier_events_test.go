@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
@@ -30,7 +30,7 @@ func TestAuditFailsAfterARecoveryThatDroppedAnAnsweredTransfer(t *testing.T) {
 func TestSecondRecoveryCountsNoBlockThatTheFirstDropped(t *testing.T) {
 	n := startNetwork(t, 2, shortSchedule)
 	n.waitForBlocks("n1", 2)
-	network, err := cluster.Open(n.directory)
+	network, err := apply.OpenExecutor(n.directory)
 	require.NoError(t, err)
 	ledger, err := ledgerclient.New(network)
 	require.NoError(t, err)
@@ -55,7 +55,7 @@ func TestRecoveryCountsNoBlockThatAnotherDirectorysRecoveryDropped(t *testing.T)
 	first.waitForBlocks("n1", 2)
 	second.runCommand("attach %s", filepath.Join(first.directory, "operator.json"))
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(second.directory)) })
-	network, err := cluster.Open(first.directory)
+	network, err := apply.OpenExecutor(first.directory)
 	require.NoError(t, err)
 	ledger, err := ledgerclient.New(network)
 	require.NoError(t, err)

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 )
 
 // startNodeByHand runs `snownet node` as the documentation describes, on ports that the kernel chooses.
@@ -38,7 +38,7 @@ func TestNodeStartedByHandIsVisibleAndDrains(t *testing.T) {
 		}
 		return nil
 	})
-	require.Len(t, decodeOutput[[]cluster.PrometheusTarget](n.runCommand("status --prometheus-targets")), 4)
+	require.Len(t, decodeOutput[[]observe.PrometheusTarget](n.runCommand("status --prometheus-targets")), 4)
 	n.runReplay(100, "1s")
 	require.True(t, slices.ContainsFunc(n.readResults(), func(record []string) bool { return slices.Contains(record, "extra0") }), "extra0 answered no transfer")
 	require.Contains(t, n.runCommand("audit").stdout.String(), "4 of 4 nodes")
@@ -64,7 +64,7 @@ func TestHostsAreRemovedDeadOrAlive(t *testing.T) {
 	hostsPath, agents := n.startAgents("east", "east", "east", "east", "east", "east")
 	n.runCommand("up --hosts %s --nodes 6 --accounts %d --archive 1 --eviction-timeout 5s %s", hostsPath, accountCount, shortSchedule)
 	n.runReplay(100, "1s")
-	type hostList struct{ Hosts []cluster.HostSummary }
+	type hostList struct{ Hosts []observe.HostSummary }
 
 	// The first host dies with the only archive node, and the second loses only its agent.
 	n.runCommand("fault kill n0")

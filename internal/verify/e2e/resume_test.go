@@ -12,7 +12,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/reconcile"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // The customers' names are only in the first directory. The amounts are distinct, and only customer 0 has funds of its own.
@@ -29,7 +29,7 @@ func TestKilledReplayIsResumedFromAnotherDirectoryBesideGeneratedLoad(t *testing
 	day := n.writeUserFile("day", export)
 	n.runCommand("trace import %s.csv", day)
 	otherDirectory := t.TempDir()
-	n.runCommand("attach %s --dir %s", filepath.Join(n.directory, cluster.OperatorFileName), otherDirectory)
+	n.runCommand("attach %s --dir %s", filepath.Join(n.directory, spec.OperatorFileName), otherDirectory)
 	n.runCommand("replay --rate 200 --duration 1s --dir %s", otherDirectory)
 	readNextNonce := func() uint64 { return decodeOutput[client.Account](n.runCommand("balance c0")).NextNonce }
 	require.Zero(t, readNextNonce(), "the generated load has used a customer's nonce")

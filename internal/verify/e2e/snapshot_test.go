@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/storage/snapshot"
 )
@@ -27,9 +27,9 @@ func TestSnapshotSaveTakesAnEarlierStateIfEveryNodeSkippedTheNewest(t *testing.T
 	load.sendSignal(syscall.SIGINT).waitForExit()
 	n.runCommand("down")
 	path := filepath.Join(t.TempDir(), "saved")
-	newest := decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", path))
+	newest := decodeOutput[observe.SavedSnapshot](n.runCommand("snapshot save %s", path))
 	require.NoError(t, os.Remove(filepath.Join(snapshotDirectory, fmt.Sprintf("%016d.snapshot", newest.Height))))
-	earlier := decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", path))
+	earlier := decodeOutput[observe.SavedSnapshot](n.runCommand("snapshot save %s", path))
 	require.NotZero(t, earlier.Height)
 	require.Less(t, earlier.Height, newest.Height)
 }
@@ -45,8 +45,8 @@ func TestSnapshotSaveTakesTheNewestStateThatTheChainCarries(t *testing.T) {
 		return status.AcceptedHeight > genesis.Parameters.SnapshotInterval+delay
 	})
 	load.sendSignal(syscall.SIGINT).waitForExit()
-	saveSnapshot := func() cluster.SavedSnapshot {
-		return decodeOutput[cluster.SavedSnapshot](n.runCommand("snapshot save %s", filepath.Join(t.TempDir(), "saved")))
+	saveSnapshot := func() observe.SavedSnapshot {
+		return decodeOutput[observe.SavedSnapshot](n.runCommand("snapshot save %s", filepath.Join(t.TempDir(), "saved")))
 	}
 	whileRunning := saveSnapshot()
 	require.NotZero(t, whileRunning.Height)

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // maxPointCount bounds a line. A longer one keeps the lowest and the highest point of each group of
@@ -157,7 +157,7 @@ func (r *Run) buildCharts() chartData {
 			Lines: []line{r.buildLatencyLine("p50", P50), r.buildLatencyLine("p99", P99), r.buildLatencyLine("max", MaxLatency), r.buildPendingLine()}},
 		{Title: "Transfers a second", Lines: r.buildThroughputLines()},
 		{Title: "Accepted height of the nodes that answer", Lines: r.buildSpreadLines("", getHeight)},
-		{Title: "Nodes by health", IsStepped: true, Lines: r.buildCountLines(cluster.HealthValues, func(sample Sample) map[string]int { return sample.HealthCounts })},
+		{Title: "Nodes by health", IsStepped: true, Lines: r.buildCountLines(plan.HealthValues, func(sample Sample) map[string]int { return sample.HealthCounts })},
 		{Title: "Nodes by release", IsStepped: true, Lines: r.buildCountLines([]string{r.Setup.Release}, func(sample Sample) map[string]int { return sample.ReleaseCounts })},
 		{Title: "Validators in the roster", IsStepped: true, Lines: []line{roster}},
 		{Title: "CPU of a node, in cores", Unit: "cores", Lines: r.buildSpreadLines("", getCPU)},

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 // CommandAction runs the user's own shell command, whose exit status is the step's verdict.
@@ -62,7 +62,7 @@ func (r *rehearsal) runProcess(ctx context.Context, step Step, command *exec.Cmd
 
 // listCommandVariables returns the environment variables that tell a command where the network is.
 func (r *rehearsal) listCommandVariables(ctx context.Context) ([]string, error) {
-	statuses, statusErr := r.network.GetStatus(ctx, cluster.Selector{})
+	statuses, statusErr := r.network.GetStatus(ctx, plan.Selector{})
 	executable, executableErr := os.Executable()
 	directory, directoryErr := filepath.Abs(r.network.GetDirectory())
 	if err := errors.Join(statusErr, executableErr, directoryErr); err != nil {

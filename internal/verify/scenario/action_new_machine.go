@@ -10,8 +10,9 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 // maxBootstrapAddresses is the number of serving nodes that a NewMachineAction's node is told of.
@@ -30,7 +31,7 @@ func (a *NewMachineAction) applyAction(ctx context.Context, r *rehearsal, step S
 	if r.isOnHosts() {
 		return "nothing to do, since each host has downloaded the genesis", nil
 	}
-	statuses, statusErr := r.network.GetStatus(ctx, cluster.Selector{})
+	statuses, statusErr := r.network.GetStatus(ctx, plan.Selector{})
 	genesis, genesisErr := r.network.GetGenesis()
 	binaryPath, pathErr := r.getBinaryPath(a.Release)
 	if err := errors.Join(statusErr, genesisErr, pathErr); err != nil {
@@ -53,7 +54,7 @@ func (a *NewMachineAction) applyAction(ctx context.Context, r *rehearsal, step S
 	}
 	err = r.runProcess(ctx, step, exec.CommandContext(ctx, binaryPath, "node", "--name", fmt.Sprint("new-machine-", step.Index+1), "--site", statuses.Nodes[0].Site,
 		"--data-directory", filepath.Join(directory, "data"), "--genesis-directory", genesisDirectory, "--genesis-hash", genesis.Hash.String(),
-		"--credential-file", filepath.Join(r.network.GetDirectory(), cluster.CredentialFileName), "--control-file", controlPath,
+		"--credential-file", filepath.Join(r.network.GetDirectory(), spec.CredentialFileName), "--control-file", controlPath,
 		"--peer-address", "127.0.0.1:0", "--api-address", "127.0.0.1:0", "--bootstrap-addresses", strings.Join(addresses, ",")))
 	for _, name := range []string{chain.GenesisFileName, chain.AccountsFileName} {
 		expected, expectedErr := host.HashFile(filepath.Join(r.network.GetDirectory(), host.GenesisDirectoryName, name))

@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -19,21 +20,21 @@ const conditionPollInterval = 500 * time.Millisecond
 
 // condition returns why a running node does not meet it yet, or "". first is the network at the
 // beginning of the step, and runningCount the number of nodes that are not absent.
-type condition func(node inventory.NodeStatus, first *cluster.Report, runningCount int) (obstacle string)
+type condition func(node inventory.NodeStatus, first *observe.Report, runningCount int) (obstacle string)
 
 // stallCondition applies to the nodes of listStallCandidates, and the others to the nodes that are not absent.
 const stallCondition = "stall"
 
 var conditions = map[string]condition{"snapshot": awaitSnapshot, "roster": awaitRoster, "history": awaitHistory, stallCondition: awaitStall}
 
-func awaitSnapshot(node inventory.NodeStatus, first *cluster.Report, _ int) string {
+func awaitSnapshot(node inventory.NodeStatus, first *observe.Report, _ int) string {
 	if node.Detail.SnapshotHeight <= first.AcceptedHeight {
 		return fmt.Sprintf("has its newest snapshot at height %d, expected one above %d", node.Detail.SnapshotHeight, first.AcceptedHeight)
 	}
 	return ""
 }
 
-func awaitRoster(node inventory.NodeStatus, _ *cluster.Report, runningCount int) string {
+func awaitRoster(node inventory.NodeStatus, _ *observe.Report, runningCount int) string {
 	switch {
 	case !node.IsVotingAndServing():
 		return fmt.Sprintf("is %s, and voting is %t", node.Health, node.Detail.Voting)
@@ -43,14 +44,14 @@ func awaitRoster(node inventory.NodeStatus, _ *cluster.Report, runningCount int)
 	return ""
 }
 
-func awaitHistory(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
+func awaitHistory(node inventory.NodeStatus, _ *observe.Report, _ int) string {
 	if node.Detail.Archive && node.Detail.HistoryFromHeight > 1 {
 		return fmt.Sprintf("is an archive node, and stores the blocks from height %d only", node.Detail.HistoryFromHeight)
 	}
 	return ""
 }
 
-func awaitStall(node inventory.NodeStatus, _ *cluster.Report, _ int) string {
+func awaitStall(node inventory.NodeStatus, _ *observe.Report, _ int) string {
 	if node.Health != client.HealthStalled {
 		return fmt.Sprintf("is on a side without a quorum, and is %s instead of %s", node.Health, client.HealthStalled)
 	}
@@ -88,10 +89,10 @@ func (a *WaitForAction) newDecoder(*fileDecoder, *Step) decoder {
 }
 
 func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _ uint64) (string, error) {
-	var first *cluster.Report
+	var first *observe.Report
 	obstacle := "no status was received"
 	for {
-		if current, err := r.network.GetStatus(ctx, cluster.Selector{}); err == nil && ctx.Err() == nil {
+		if current, err := r.network.GetStatus(ctx, plan.Selector{}); err == nil && ctx.Err() == nil {
 			first = cmp.Or(first, current)
 			if obstacle = a.findObstacle(current, first, r.parameters.Theta); obstacle == "" {
 				return fmt.Sprintf("met at height %d", current.AcceptedHeight), nil
@@ -103,7 +104,7 @@ func (a *WaitForAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _
 	}
 }
 
-func (a *WaitForAction) findObstacle(current, first *cluster.Report, theta float64) string {
+func (a *WaitForAction) findObstacle(current, first *observe.Report, theta float64) string {
 	running := slices.DeleteFunc(slices.Clone(current.Nodes), func(node inventory.NodeStatus) bool {
 		return node.State != inventory.Active || isAbsent(node)
 	})

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -69,7 +70,7 @@ func describeNodes(names []string) string {
 	if len(names) == 0 {
 		return "no node"
 	}
-	return fmt.Sprintf("%s: %s", cluster.FormatNodeCount(len(names)), inventory.FormatNames(names))
+	return fmt.Sprintf("%s: %s", inventory.FormatNodeCount(len(names)), inventory.FormatNames(names))
 }
 
 // WaitAction lets the step's Duration pass.
@@ -101,7 +102,7 @@ func (a *FaultAction) validateDuration(step Step) error {
 func (a *FaultAction) applyAction(ctx context.Context, r *rehearsal, step Step, seed uint64) (string, error) {
 	options := a.FaultOptions
 	options.Selector.Seed, options.Duration = seed, step.Duration
-	names, err := r.network.Fault(ctx, options)
+	names, err := cluster.Fault(ctx, r.network, options)
 	return describeNodes(names), err
 }
 
@@ -154,7 +155,7 @@ func (a *AddAction) newDecoder(d *fileDecoder, step *Step) decoder {
 }
 
 func (a *AddAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _ uint64) (string, error) {
-	names, err := r.network.Add(ctx, a.AddOptions)
+	names, err := cluster.Add(ctx, r.network, a.AddOptions)
 	if err == nil {
 		r.conformance.waitForRelease(ctx, a.Release)
 	}
@@ -162,7 +163,7 @@ func (a *AddAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _ uin
 }
 
 // DrainAction removes nodes.
-type DrainAction struct{ Selector cluster.Selector }
+type DrainAction struct{ Selector plan.Selector }
 
 func (a *DrainAction) newDecoder(d *fileDecoder, step *Step) decoder {
 	return d.decodeSelector(step, &a.Selector, true, nil)
@@ -171,12 +172,12 @@ func (a *DrainAction) newDecoder(d *fileDecoder, step *Step) decoder {
 func (a *DrainAction) applyAction(ctx context.Context, r *rehearsal, _ Step, seed uint64) (string, error) {
 	selector := a.Selector
 	selector.Seed = seed
-	names, err := r.network.Drain(ctx, selector)
+	names, err := cluster.Drain(ctx, r.network, selector)
 	return describeNodes(names), err
 }
 
 // RestartAction restarts, upgrades or rolls back nodes.
-type RestartAction struct{ cluster.RestartOptions }
+type RestartAction struct{ plan.RestartOptions }
 
 func (a *RestartAction) newDecoder(d *fileDecoder, step *Step) decoder {
 	return d.decodeSelector(step, &a.Selector, true, fields{
@@ -188,7 +189,7 @@ func (a *RestartAction) newDecoder(d *fileDecoder, step *Step) decoder {
 func (a *RestartAction) applyAction(ctx context.Context, r *rehearsal, _ Step, seed uint64) (string, error) {
 	options := a.RestartOptions
 	options.Selector.Seed = seed
-	names, err := r.network.Restart(ctx, options)
+	names, err := cluster.Restart(ctx, r.network, options)
 	if err == nil {
 		r.conformance.waitForRelease(ctx, a.Release)
 	}
@@ -213,7 +214,7 @@ func (a *ChurnAction) applyAction(ctx context.Context, r *rehearsal, step Step, 
 	options := a.ChurnOptions
 	options.Duration, options.Seed = step.Duration, seed
 	options.BeforeDelete = func(ctx context.Context, names []string) { r.keepDeletedLogs(r.readNodeLogs(ctx, names)) }
-	churned, err := r.network.Churn(ctx, options)
+	churned, err := cluster.Churn(ctx, r.network, options)
 	if churned == nil {
 		return "", err
 	}
@@ -231,5 +232,5 @@ func (a *ActivateAction) newDecoder(*fileDecoder, *Step) decoder {
 }
 
 func (a *ActivateAction) applyAction(ctx context.Context, r *rehearsal, _ Step, _ uint64) (string, error) {
-	return fmt.Sprintf("rule version %d is in force", a.Version), r.network.ActivateRules(ctx, a.Version)
+	return fmt.Sprintf("rule version %d is in force", a.Version), cluster.ActivateRules(ctx, r.network, a.Version)
 }

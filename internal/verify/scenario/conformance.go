@@ -12,7 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
@@ -61,7 +61,7 @@ type conformanceRunner struct {
 }
 
 // runUntilDone checks nodes until ctx ends. getStatuses returns a recent status of every node.
-func (c *conformanceRunner) runUntilDone(ctx context.Context, network *cluster.Network, accounts accountset.Set, getStatuses func() []inventory.NodeStatus) {
+func (c *conformanceRunner) runUntilDone(ctx context.Context, network *apply.Executor, accounts accountset.Set, getStatuses func() []inventory.NodeStatus) {
 	suite, err := conformance.Open(ctx, network, accounts)
 	defer func() {
 		c.mutex.Lock()
@@ -187,7 +187,7 @@ func (c *releaseConformance) fillCheck(check *report.Check) {
 	}
 	check.Verdict = finding.Combine(verdicts...)
 	check.IsEvidenceMissing = check.Verdict == finding.Unchecked
-	check.Detail = fmt.Sprintf("%d checks, run %s on %s", len(verdicts), english.Plural(c.runCount, "time", ""), cluster.FormatNodeCount(len(c.nodes)))
+	check.Detail = fmt.Sprintf("%d checks, run %s on %s", len(verdicts), english.Plural(c.runCount, "time", ""), inventory.FormatNodeCount(len(c.nodes)))
 	if len(failed) > 0 {
 		check.Findings = slices.DeleteFunc(check.Findings, func(found finding.Finding) bool { return found.Verdict != finding.Fail })
 		check.Detail += "; failed: " + strings.Join(failed, ", ")

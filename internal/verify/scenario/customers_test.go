@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
@@ -24,7 +24,7 @@ func TestGeneratedLoadExcludesTheCustomersOfTheBalancesFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(scenarioPath, []byte("network: {nodes: 1, balances: opening.csv}\nload: {rate: 50}\ntimeline: [{wait: 1s}]\n"), 0o600))
 	scenario, err := ReadFile(scenarioPath, Overrides{})
 	require.NoError(t, err)
-	network, err := cluster.New(filepath.Join(directory, "network"))
+	network, err := apply.NewExecutor(filepath.Join(directory, "network"))
 	require.NoError(t, err)
 	network.ReportProgress = t.Logf
 	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: directory}

@@ -8,7 +8,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -20,7 +21,7 @@ func checkUnused(outputDirectory, networkDirectory string) error {
 			return fmt.Errorf("%s exists and would be overwritten: pass another --output", path)
 		}
 	}
-	if _, err := cluster.Open(networkDirectory); !errors.Is(err, cluster.ErrNoNetwork) {
+	if _, err := apply.OpenExecutor(networkDirectory); !errors.Is(err, spec.ErrNoNetwork) {
 		return errors.Join(fmt.Errorf("%s already holds a network: pass another --dir, or run 'snownet down --delete'", networkDirectory), err)
 	}
 	return nil

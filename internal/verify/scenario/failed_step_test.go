@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/verify/finding"
@@ -27,7 +27,7 @@ func TestFailedStepWaitsForTheFirstConformanceResult(t *testing.T) {
 	require.NoError(t, os.WriteFile(scenarioPath, []byte("network: {nodes: 1, accounts: 1000}\nload: {rate: 50}\ntimeline: [{command: exit 7}]\n"), 0o600))
 	scenario, err := ReadFile(scenarioPath, Overrides{})
 	require.NoError(t, err)
-	network, err := cluster.New(filepath.Join(outputDirectory, "network"))
+	network, err := apply.NewExecutor(filepath.Join(outputDirectory, "network"))
 	require.NoError(t, err)
 	timelineCtx, endTimeline := context.WithCancel(t.Context())
 	defer endTimeline()

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/trace"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -212,7 +213,7 @@ func (d *fileDecoder) checkSavedNetwork() error {
 	case d.GeneratedTransferCount != 0 || !reflect.DeepEqual(d.Network, cluster.UpOptions{Release: d.Network.Release}):
 		return errors.New("the network in from has its own settings; expected no other key than release")
 	}
-	_, err := cluster.Open(d.SavedDirectory)
+	_, err := apply.OpenExecutor(d.SavedDirectory)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 const completeScenario = `version: 1
@@ -50,9 +51,9 @@ func TestDecodeCompleteScenario(t *testing.T) {
 		expectedTimeline := []Step{
 			{Name: "wait", Line: 5, Key: "wait", Action: &WaitAction{}, Duration: 5 * time.Second, Timeout: defaultStepTimeout},
 			{Name: "upgrade", Index: 1, Line: 6, Key: "restart", Timeout: time.Minute, releases: []string{"v2"}, sites: []string{"site2"},
-				Action: &RestartAction{cluster.RestartOptions{Selector: cluster.Selector{Site: "site2"}, Release: "v2", BatchSize: 2}}},
+				Action: &RestartAction{plan.RestartOptions{Selector: plan.Selector{Site: "site2"}, Release: "v2", BatchSize: 2}}},
 			{Name: "pause", Index: 2, Line: 9, Key: "pause", At: new(2 * time.Second), Duration: time.Second, Timeout: defaultStepTimeout, Limits: []Limit{{"max", 2000}},
-				Action: &FaultAction{cluster.FaultOptions{Action: host.Pause, Selector: cluster.Selector{Names: []string{"n1", "n7"}}}}},
+				Action: &FaultAction{cluster.FaultOptions{Action: host.Pause, Selector: plan.Selector{Names: []string{"n1", "n7"}}}}},
 			{Name: "add", Index: 3, Line: 14, Key: "add", Timeout: defaultStepTimeout, Action: &AddAction{cluster.AddOptions{Count: 2}}},
 			{Name: "wait 2", Index: 4, Line: 15, Key: "wait", Action: &WaitAction{}, Duration: 500 * time.Millisecond, Timeout: defaultStepTimeout},
 			{Name: "heal", Index: 5, Line: 16, Key: "heal", Action: &FaultAction{cluster.FaultOptions{Action: host.Heal}}, Timeout: defaultStepTimeout},

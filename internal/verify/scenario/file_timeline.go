@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/plan"
 )
 
 const (
@@ -93,7 +94,7 @@ func (d *fileDecoder) decodeStepRelease(step *Step, key string, target *string) 
 }
 
 // decodeSelector decodes a mapping with the keys of a selector and those of options.
-func (d *fileDecoder) decodeSelector(step *Step, selector *cluster.Selector, isRequired bool, options fields) decoder {
+func (d *fileDecoder) decodeSelector(step *Step, selector *plan.Selector, isRequired bool, options fields) decoder {
 	known := fields{
 		"all": decodeBool(&selector.All), "site": d.decodeSiteName(&selector.Site), "host": decodeText(&selector.Host),
 		"health": decodeText(&selector.Health), "release": d.decodeStepRelease(step, "release", &selector.Release),

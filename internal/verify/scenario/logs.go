@@ -14,9 +14,10 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/load/explain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
@@ -56,7 +57,7 @@ type logRecord struct {
 func (r *rehearsal) readLogs(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
-	statuses, err := r.network.GetStatus(ctx, cluster.Selector{})
+	statuses, err := r.network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return // The network was not created.
 	}
@@ -91,7 +92,7 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 }
 
 func (r *rehearsal) readNodeLogs(ctx context.Context, names []string) map[string][]logRecord {
-	logs, options := map[string][]logRecord{}, cluster.LogOptions{Selector: cluster.Selector{Names: names}, LineCount: readLogLineCount}
+	logs, options := map[string][]logRecord{}, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: readLogLineCount}
 	err := r.network.ReadLogs(ctx, options, func(name, line string) error {
 		record := logRecord{line: line}
 		_ = json.Unmarshal([]byte(line), &record) // A stack dump is not JSON.

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
@@ -74,7 +76,7 @@ type rosterDecrease struct {
 type monitor struct {
 	timeZero time.Time
 	samples  []report.Sample
-	latest   atomic.Pointer[cluster.Report]
+	latest   atomic.Pointer[observe.Report]
 	// observations has an entry for each node that has not drained.
 	observations map[string]observation
 	// divergences describes the first divergence of each node.
@@ -93,7 +95,7 @@ func newMonitor(timeZero time.Time) *monitor {
 }
 
 func (m *monitor) listLatestStatuses() []inventory.NodeStatus {
-	return cmp.Or(m.latest.Load(), &cluster.Report{}).Nodes
+	return cmp.Or(m.latest.Load(), &observe.Report{}).Nodes
 }
 
 // listReleases returns the releases that some node ran, in alphabetical order.
@@ -119,7 +121,7 @@ func (m *monitor) findOnlyRelease(at time.Time) string {
 }
 
 // sampleUntilDone takes samples until ctx ends.
-func (m *monitor) sampleUntilDone(ctx context.Context, network *cluster.Network) {
+func (m *monitor) sampleUntilDone(ctx context.Context, network *apply.Executor) {
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		m.takeSample(ctx, network)
@@ -128,9 +130,9 @@ func (m *monitor) sampleUntilDone(ctx context.Context, network *cluster.Network)
 	}
 }
 
-func (m *monitor) takeSample(ctx context.Context, network *cluster.Network) {
+func (m *monitor) takeSample(ctx context.Context, network *apply.Executor) {
 	requestedAt := time.Now()
-	statuses, err := network.GetStatus(ctx, cluster.Selector{})
+	statuses, err := network.GetStatus(ctx, plan.Selector{})
 	if ctx.Err() != nil {
 		return // The statuses are those of canceled requests.
 	} else if err != nil {
@@ -140,7 +142,7 @@ func (m *monitor) takeSample(ctx context.Context, network *cluster.Network) {
 	m.recordStatuses(statuses, requestedAt, time.Now())
 }
 
-func (m *monitor) recordStatuses(statuses *cluster.Report, requestedAt, answeredAt time.Time) {
+func (m *monitor) recordStatuses(statuses *observe.Report, requestedAt, answeredAt time.Time) {
 	sample := report.Sample{
 		Seconds: report.RoundSeconds(requestedAt.Sub(m.timeZero)), RosterSize: statuses.RosterSize,
 		HealthCounts: map[string]int{}, ReleaseCounts: map[string]int{},

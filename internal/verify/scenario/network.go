@@ -15,11 +15,15 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/customers"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/generate"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/verify/conformance"
 )
@@ -52,7 +56,7 @@ func (r *rehearsal) startNetwork(ctx context.Context) error {
 	if err := r.checkStepsAgainstNetwork(ctx); err != nil {
 		return err
 	}
-	_, err = r.network.Up(ctx, options)
+	_, err = cluster.Up(ctx, r.network, options)
 	return err
 }
 
@@ -76,7 +80,7 @@ func (r *rehearsal) createNetwork(ctx context.Context) (options cluster.UpOption
 		options, r.conformanceAccounts = appendConformanceAccounts(options)
 	}
 	if r.GeneratedTransferCount == 0 {
-		return options, r.network.Create(ctx, options)
+		return options, cluster.Create(ctx, r.network, options)
 	}
 	_, err = generate.CreateNetwork(ctx, r.network, options, generate.Options{
 		TransferCount: int64(r.GeneratedTransferCount), BlockTransfers: generate.DefaultBlockTransfers, Seed: r.Seed, CustomerAccounts: r.CustomerAccounts,
@@ -99,11 +103,11 @@ func appendConformanceAccounts(options cluster.UpOptions) (cluster.UpOptions, ac
 
 // copySavedNetwork copies everything but the saved network's binaries, which the scenario replaces.
 func (r *rehearsal) copySavedNetwork(ctx context.Context) error {
-	saved, err := cluster.Open(r.SavedDirectory)
+	saved, err := apply.OpenExecutor(r.SavedDirectory)
 	if err != nil {
 		return err
 	}
-	statuses, statusErr := saved.GetStatus(ctx, cluster.Selector{})
+	statuses, statusErr := saved.GetStatus(ctx, plan.Selector{})
 	genesis, genesisErr := saved.GetGenesis()
 	if err := errors.Join(statusErr, genesisErr); err != nil {
 		return err
@@ -208,7 +212,7 @@ func (r *rehearsal) addReleases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := r.network.AddRelease(ctx, name, path); err != nil {
+		if err := cluster.AddRelease(ctx, r.network, name, path); err != nil {
 			return fmt.Errorf("release %s: %w", name, err)
 		}
 		if r.binaryHashes[name], err = host.HashFile(path); err != nil {
@@ -227,7 +231,7 @@ func (r *rehearsal) checkStepsAgainstNetwork(ctx context.Context) error {
 	}
 	for _, step := range r.Timeline {
 		for _, name := range step.releases {
-			isComplete := func(release cluster.ReleaseSummary) bool {
+			isComplete := func(release observe.ReleaseSummary) bool {
 				return release.Name == name && len(release.MissingHosts) == 0
 			}
 			if !slices.ContainsFunc(releases, isComplete) {
@@ -249,7 +253,7 @@ func (r *rehearsal) deleteNetwork(ctx context.Context, isNewDirectory bool) erro
 	defer cancel()
 	r.network.ReportProgress("deleting the network")
 	directory := r.network.GetDirectory()
-	if _, err := r.network.Down(ctx, cluster.DownOptions{Delete: true}); err != nil && !errors.Is(err, cluster.ErrNoNetwork) {
+	if _, err := cluster.Down(ctx, r.network, cluster.DownOptions{Delete: true}); err != nil && !errors.Is(err, spec.ErrNoNetwork) {
 		return fmt.Errorf("%w; run 'snownet down --delete --dir %s'", err, directory)
 	}
 	if isNewDirectory {

@@ -10,9 +10,11 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -109,7 +111,7 @@ func TestOnlyALostQuorumExcusesANodeThatDoesNotServe(t *testing.T) {
 		{stopped, stopped, stopped, stalled, stalled}:    finding.Pass,
 		{stopped, stopped, stopped, stalled, catchingUp}: finding.Unchecked,
 	} {
-		r, latest := newPassingRehearsal(t), &cluster.Report{RosterSize: len(healths)}
+		r, latest := newPassingRehearsal(t), &observe.Report{RosterSize: len(healths)}
 		for _, health := range healths {
 			latest.Nodes = append(latest.Nodes, inventory.NodeStatus{Node: inventory.Node{State: inventory.Active}, Health: health, Detail: &client.Status{Member: true}})
 		}
@@ -151,7 +153,7 @@ func TestOnlyAWaitingJoinExcusesAnEvictionAfter3Seconds(t *testing.T) {
 		}
 		for second := range test.absentSeconds + 1 {
 			now := r.timeZero.Add(time.Duration(second) * time.Second)
-			r.monitor.recordStatuses(&cluster.Report{RosterSize: 5 - second/test.absentSeconds, Nodes: nodes}, now, now)
+			r.monitor.recordStatuses(&observe.Report{RosterSize: 5 - second/test.absentSeconds, Nodes: nodes}, now, now)
 		}
 		requireVerdict(t, r, test.expected, "the roster shrank")
 	}
@@ -161,9 +163,9 @@ func TestArchiveMustFinishItsBackfill(t *testing.T) {
 	for lowestHeight, expected := range map[uint64]finding.Verdict{1: finding.Pass, 100: finding.Fail} {
 		synctest.Test(t, func(t *testing.T) {
 			r, height := newPassingRehearsal(t), uint64(300)
-			r.network = &cluster.Network{ReportProgress: func(string, ...any) {}}
+			r.network = &apply.Executor{Observer: &observe.Observer{Directory: &spec.Directory{ReportProgress: func(string, ...any) {}}}}
 			takeSample := func() {
-				latest := &cluster.Report{}
+				latest := &observe.Report{}
 				height = max(height-1, lowestHeight)
 				for _, first := range []uint64{1, height} {
 					detail := &client.Status{Archive: true, HistoryRanges: []client.HeightRange{{First: first, Last: 500}}}

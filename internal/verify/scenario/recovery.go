@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/verify/finding"
@@ -71,7 +70,7 @@ func (r *rehearsal) checkRecovery() report.Check {
 	}
 	switch unrecovered = append(unrecovered, r.monitor.listDegradedStartingNodes()...); {
 	case len(violations) > 0:
-		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%s did not serve within %s", cluster.FormatNodeCount(len(violations)), r.getRecoveryTimeout()), violations)
+		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%s did not serve within %s", inventory.FormatNodeCount(len(violations)), r.getRecoveryTimeout()), violations)
 	case len(unrecovered) == 0:
 		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%d nodes serve", servingCount), nil)
 	}

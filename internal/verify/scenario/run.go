@@ -15,7 +15,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/trace"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -58,7 +58,7 @@ type Options struct {
 // rehearsal is the state of one call of Run.
 type rehearsal struct {
 	Scenario
-	network            *cluster.Network
+	network            *apply.Executor
 	outputDirectory    string
 	startedAt, endedAt time.Time
 	// parameters is nil until the network has been created.
@@ -104,7 +104,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	if err != nil {
 		return nil, err
 	}
-	network, err := cluster.New(directory)
+	network, err := apply.NewExecutor(directory)
 	if err != nil {
 		return nil, err
 	}

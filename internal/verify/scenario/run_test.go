@@ -20,9 +20,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/cli"
-	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
@@ -225,12 +227,12 @@ timeline:
 
 // listProcessIDs returns the validators' processes, while the scenario runs.
 func (t *rehearsalTest) listProcessIDs() (pids []int) {
-	network, err := cluster.Open(filepath.Join(t.outputDirectory, "network"))
+	network, err := apply.OpenExecutor(filepath.Join(t.outputDirectory, "network"))
 	if err != nil {
 		t.Error(err)
 		return nil
 	}
-	statuses, err := network.GetStatus(t.Context(), cluster.Selector{})
+	statuses, err := network.GetStatus(t.Context(), plan.Selector{})
 	if err != nil {
 		t.Error(err)
 		return nil
@@ -353,10 +355,10 @@ func (t *rehearsalTest) startAgent(credentialPath, site, ports string) string {
 func TestMembershipStepsOnHosts(t *testing.T) {
 	test := newRehearsalTest(t)
 	directory := t.TempDir()
-	network, err := cluster.New(directory)
+	network, err := apply.NewExecutor(directory)
 	require.NoError(test, err)
 	require.NoError(test, network.Init())
-	credentialPath := filepath.Join(directory, cluster.CredentialFileName)
+	credentialPath := filepath.Join(directory, spec.CredentialFileName)
 	hostsPath := test.writeFile(test.startAgent(credentialPath, "east", "19800-19899") + "\n" + test.startAgent(credentialPath, "west", "19900-19999"))
 
 	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+"timeline:\n  - restart: {all: true, to_release: absent}"), "--dir", directory, "--hosts", hostsPath)
@@ -367,7 +369,7 @@ func TestMembershipStepsOnHosts(t *testing.T) {
 	run = test.runScenario(t.Context(), test.writeFile(smallNetwork+"timeline: [{add: {site: west}}, {drain: {nodes: n2}}]"), "--dir", directory, "--hosts", hostsPath)
 	test.expectProblems(run)
 	test.expectEvents(run, "start", "leave")
-	if _, err := cluster.Open(directory); !errors.Is(err, cluster.ErrNoNetwork) {
+	if _, err := apply.OpenExecutor(directory); !errors.Is(err, spec.ErrNoNetwork) {
 		t.Errorf("opening the network gave %v, expected it to be deleted", err)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
@@ -190,13 +190,13 @@ func (r *rehearsal) checkNodes() []report.Check {
 	newNodeCheck := func(name, failure string, violations []finding.Finding) report.Check {
 		detail := fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples))
 		if len(violations) > 0 {
-			detail = cluster.FormatNodeCount(len(violations)) + " " + failure
+			detail = inventory.FormatNodeCount(len(violations)) + " " + failure
 		}
 		return newFindingsCheck(report.RunGroup, name, detail, violations)
 	}
 	logCheck := newNodeCheck("No node logs an error", "logged an error", r.findLoggedErrors())
 	if logCheck.Verdict == finding.Pass {
-		logCheck.Detail = "the logs of " + cluster.FormatNodeCount(len(r.logs))
+		logCheck.Detail = "the logs of " + inventory.FormatNodeCount(len(r.logs))
 	}
 	if len(r.logs) == 0 {
 		logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true

@@ -18,9 +18,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/load/results"
-	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/verify/audit"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
@@ -78,7 +78,7 @@ func recordSample(r *rehearsal, change func(*inventory.NodeStatus)) {
 	now := r.timeZero.Add(time.Duration(len(r.monitor.samples)) * time.Second)
 	other := inventory.NodeStatus{Node: inventory.Node{Name: "n1", State: inventory.Active}}
 	other.SetDetail(&client.Status{Health: client.HealthServing})
-	r.monitor.recordStatuses(&cluster.Report{RosterSize: status.Detail.RosterSize, Nodes: []inventory.NodeStatus{status, other}}, now, now)
+	r.monitor.recordStatuses(&observe.Report{RosterSize: status.Detail.RosterSize, Nodes: []inventory.NodeStatus{status, other}}, now, now)
 }
 
 func recordConformance(r *rehearsal, release string, verdict finding.Verdict) {

@@ -1,0 +1,69 @@
+package apply
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+)
+
+// RecordRecovery stores record in this directory and, for other directories, on the hosts.
+func (e *Executor) RecordRecovery(ctx context.Context, record spec.RecoveryRecord) error {
+	var addresses []string
+	err := e.UpdateState(ctx, func(current *spec.State) error {
+		current.Settings.MergeRecovery(record)
+		addresses = e.GroupAllHosts(current).Addresses
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return e.PublishSettings(ctx, addresses)
+}
+
+// SetDefaultRetention sets the retention of the nodes that any directory adds from now on.
+func (e *Executor) SetDefaultRetention(ctx context.Context, retentionBytes int64) error {
+	var addresses []string
+	err := e.UpdateState(ctx, func(current *spec.State) error {
+		current.Settings.RetentionBytes = retentionBytes
+		current.Settings.RetentionSetAtUnixMs = max(time.Now().UnixMilli(), current.Settings.RetentionSetAtUnixMs+1)
+		addresses = e.GroupAllHosts(current).Addresses
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return e.PublishSettings(ctx, addresses)
+}
+
+// PublishSettings updates the copy of the settings on those of addresses that hold the network. It only
+// reports a host that fails, because every reader merges the copies of all hosts.
+func (e *Executor) PublishSettings(ctx context.Context, addresses []string) error {
+	current, stateErr := e.ReadState()
+	genesis, err := e.GetGenesis()
+	if err := errors.Join(stateErr, err); err != nil {
+		return err
+	}
+	_, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+		description, err := target.Describe(ctx)
+		if err != nil || description.GenesisHash != genesis.Hash {
+			return struct{}{}, err
+		}
+		merged := current.Settings
+		merged.MergeChanges(spec.DecodeSettings(description))
+		encoded, err := json.Marshal(merged)
+		if err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encoded})
+	})
+	if err := plan.JoinHostFailures(failures); err != nil {
+		e.ReportProgress("the network's settings were not stored on %v", err)
+	}
+	return context.Cause(ctx)
+}

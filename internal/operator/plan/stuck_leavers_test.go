@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
+	t.Parallel()
+	buildStatus := func(name string, height uint64) (status inventory.NodeStatus) {
+		status.Name, status.AcceptedHeight, status.Detail = name, height, &client.Status{}
+		return status
+	}
+	tracker, startedAt := LeaverTracker{}, time.Now()
+	for _, step := range []struct {
+		elapsed                  time.Duration
+		leaverHeight, headHeight uint64
+		expected                 bool
+	}{
+		{0, 40, 40, false},
+		{10 * time.Second, 40, 40, false},
+		{20 * time.Second, 40, 40, false},
+		{30 * time.Second, 40, 41, false},
+		{31 * time.Second, 41, 42, false},
+		{36 * time.Second, 41, 50, false},
+		{38 * time.Second, 41, 52, true},
+	} {
+		leaver, observed := buildStatus("n2", step.leaverHeight), inventory.Inventory{IsMember: map[string]bool{"n0": true, "n1": true}}
+		observed.Nodes = []inventory.NodeStatus{buildStatus("n0", step.headHeight), leaver}
+		isRetired := tracker.ShouldRetire(leaver, startedAt.Add(step.elapsed), func() inventory.Inventory { return observed })
+		require.Equal(t, step.expected, isRetired, "%+v", step)
+	}
+}
+
+func TestLeaverWithPendingTransfersIsRetiredAtTheirTimeout(t *testing.T) {
+	t.Parallel()
+	for name, detail := range map[string]client.Status{
+		"cut off":      {PendingTransfers: 1, LiveCount: 1, RosterSize: 5},
+		"full disk":    {PendingTransfers: 1, Reason: "the disk of /data is full", LiveCount: 4, RosterSize: 5},
+		"stale roster": {PendingTransfers: 147, Reason: "the disk of /data is full", LiveCount: 1, RosterSize: 6},
+	} {
+		var leaver, peer inventory.NodeStatus
+		leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n5", 22, &detail
+		peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{LiveCount: 1, RosterSize: 1}
+		observed := inventory.Inventory{IsMember: map[string]bool{"n0": true}}
+		observed.Nodes = []inventory.NodeStatus{peer, leaver}
+		tracker, startedAt := LeaverTracker{}, time.Now()
+		const timeout = stuckLeaverTimeout + LeaverPendingTimeout
+		for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, timeout - time.Millisecond, timeout} {
+			require.Equal(t, elapsed == timeout, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }), "%s after %s", name, elapsed)
+		}
+	}
+}
+
+func TestWaitForEvictionCountsTowardsThePendingTimeout(t *testing.T) {
+	t.Parallel()
+	var leaver, peer inventory.NodeStatus
+	leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n4", 22, &client.Status{PendingTransfers: 1}
+	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{}
+	tracker, startedAt := LeaverTracker{}, time.Now()
+	const evictedAt = time.Minute
+	for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, evictedAt - time.Second, evictedAt, evictedAt + leaverCatchUpTimeout} {
+		observed := inventory.Inventory{IsMember: map[string]bool{"n0": true, "n4": elapsed < evictedAt}}
+		observed.Nodes = []inventory.NodeStatus{peer, leaver}
+		require.Equal(t, elapsed > evictedAt, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }), "after %s", elapsed)
+	}
+}

@@ -1,0 +1,118 @@
+package spec
+
+import (
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/process"
+)
+
+const (
+	// CredentialFileName is the file that every host needs.
+	CredentialFileName = "credential.pem"
+	// LeaseDirectoryName holds the state of package ledgerclient.
+	LeaseDirectoryName = "leases"
+	// ManifestDirectoryName holds the manifests of replays.
+	ManifestDirectoryName = "replays"
+	// OperatorFileName is the file that Attach reads.
+	OperatorFileName = "operator.json"
+
+	AccountSeedFileName = "account-seed"
+	// LeaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the position, and its earlier formats.
+	LeaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)|kept\.nonces`
+	ManifestEntryPattern = `[0-9T.]+Z-[0-9]+\.json`
+
+	stateLockTimeout = 30 * time.Second
+)
+
+// Directory is a handle on a network's directory. Every method reads the directory's current contents.
+type Directory struct {
+	// ReportProgress receives progress messages, possibly from several goroutines. Set it before
+	// calling any method. The default discards them.
+	ReportProgress func(format string, arguments ...any)
+
+	// Origin is recorded with every event.
+	Origin events.Origin
+	// Environment is the machine on which the operations run. It must not be changed.
+	Environment process.Environment
+
+	directory string
+
+	Local *host.Local
+	// lastRead saves decoding the state file again while its contents are the same.
+	lastRead atomic.Pointer[decodedState]
+}
+
+// NewDirectory returns a handle on directory, which need not hold a network yet.
+func NewDirectory(environment process.Environment, directory string) (*Directory, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName), Environment: environment})
+	return &Directory{
+		Environment: local.Environment, directory: absolute, Local: local,
+		ReportProgress: func(string, ...any) {},
+	}, nil
+}
+
+// CheckExists returns an error that matches ErrNoNetwork if the directory holds no network.
+func (d *Directory) CheckExists() error {
+	_, err := d.ReadState()
+	return err
+}
+
+// GetEnvironment returns n.Environment.
+func (d *Directory) GetEnvironment() process.Environment { return d.Environment }
+
+// GetDirectory returns the absolute path of the network's directory.
+func (d *Directory) GetDirectory() string { return d.directory }
+
+func (d *Directory) GetPath(elements ...string) string {
+	return filepath.Join(d.directory, filepath.Join(elements...))
+}
+
+// ListNodes returns the nodes that have an address, drained ones included, in order of creation.
+func (d *Directory) ListNodes() ([]inventory.Node, error) {
+	current, err := d.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	// The node of a restored data directory has no address until it is created.
+	return collections.Filter(current.ListNodes(), func(node inventory.Node) bool { return node.State != inventory.Creating && node.APIURL != "" }), nil
+}
+
+// ListHosts returns the hosts that run an agent. A one-machine network has none.
+func (d *Directory) ListHosts() ([]inventory.HostRecord, error) {
+	current, err := d.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Hosts, nil
+}
+
+// GetGenesis reads the genesis.
+func (d *Directory) GetGenesis() (*chain.Genesis, error) {
+	return d.Local.ReadGenesis()
+}
+
+// GetAccounts reads the genesis accounts and checks them against the genesis.
+func (d *Directory) GetAccounts() (chain.Accounts, error) {
+	genesis, err := d.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return d.Local.ReadAccounts(genesis)
+}
+
+// GetAccountSeed reads the secret from which the account keys are derived.
+func (d *Directory) GetAccountSeed() (keys.Seed, error) {
+	return keys.ReadSeed(d.GetPath(AccountSeedFileName))
+}
