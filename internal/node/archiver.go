@@ -16,7 +16,7 @@ const (
 	// archivingInterval is the pause of the indexer and of the uploader when they have no work.
 	archivingInterval = time.Second
 	// indexOpenInterval is the indexer's pause while the node starts, so that the index is open when it serves.
-	indexOpenInterval = 100 * time.Millisecond
+	indexOpenInterval = 50 * time.Millisecond
 	// storeFaultWarningTime is how long a repaired object still causes a warning.
 	storeFaultWarningTime = time.Hour
 )

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -133,11 +132,12 @@ func (h *History) UpdateIndex(ctx context.Context) (hasMore bool, err error) {
 	run := &h.indexing.run
 	run.Reset()
 	var payload []byte
+	var pacer index.Pacer
 	for height := heights.First; height <= heights.Last && err == nil; height++ {
 		if payload, err = h.appendCheckedPayload(payload[:0], height, 1); err == nil {
 			err = errors.Join(addToRun(run, payload), ctx.Err())
 		}
-		runtime.Gosched() // With one thread, consensus would otherwise wait for the preemption.
+		pacer.Yield()
 	}
 	if err != nil || h.getIndex() != current {
 		return false, err

@@ -13,6 +13,8 @@ func (h *History) VerifyLinks(height uint64) error {
 func (s *segment) verifyLinks() error {
 	if !s.hasUnverifiedLinks.Load() {
 		return nil
+	} else if s.isStub() {
+		return s.verifyStubFrames()
 	}
 	var previous *chain.Block
 	blockCount, _ := s.getExtent()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 
@@ -12,11 +13,13 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
 )
 
 // A stub is a sealed, ascending segment whose blocks are in an object of the history stores. Its frames hold only the
-// headers, so ancestry is proven without a store, and each header verifies what a store returns. It has no nonce index.
+// headers, so ancestry is proven without a store, and each header verifies what a store returns. It has no nonce index,
+// and in place of its seed a checksum of all frames, which were linked when they were written.
 // Its table ends with keyLength(4) key objectSize(4), and the object's offset at which each block ends and the last begins.
 
 // stubObject is the part of a segment that only a stub has.
@@ -62,6 +65,7 @@ func (h *History) writeStub(object BlockObject, size int64, headers []chain.Head
 		data = append(data, stub.finishBlockFrame(buffer, int64(len(data)))...)
 		stub.offsets = append(stub.offsets, uint32(len(data)))
 	}
+	stub.index.seed = uint64(crc32.Checksum(data, frame.CastagnoliTable))
 	table := append(binary.BigEndian.AppendUint32(stub.beginTable(), uint32(len(object.Key))), object.Key...)
 	table = binary.BigEndian.AppendUint32(table, uint32(size))
 	for _, bound := range bounds {
@@ -75,6 +79,17 @@ func (h *History) writeStub(object BlockObject, size int64, headers []chain.Head
 	err := stub.loadSealed(int64(len(data) + len(table) + trailerSize))
 	stub.hasUnverifiedLinks.Store(false)
 	return stub, err
+}
+
+// verifyStubFrames is verifyLinks for a stub, with one read.
+func (s *segment) verifyStubFrames() error {
+	_, length := s.getExtent()
+	data, err := storage.ReadRange(s.file, s.getPath(), 0, length)
+	if err == nil && uint64(crc32.Checksum(data, frame.CastagnoliTable)) != s.index.seed {
+		err = &storage.DamageError{Path: s.getPath(), Reason: "the headers are not those that the table describes"}
+	}
+	s.hasUnverifiedLinks.Store(err != nil)
+	return err
 }
 
 // truncateStub replaces stub by one that ends at lastHeight. Its object may be the only copy of those blocks.

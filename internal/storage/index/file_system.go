@@ -19,8 +19,8 @@ var fileNamePattern = regexp.MustCompile(`^(\d+\.(sst|log)|(MANIFEST|OPTIONS)-\d
 
 // fileSystem gives Pebble a vfs.FileSystem. It refuses the calls that only a database with a log makes.
 type fileSystem struct {
-	files         vfs.FileSystem
-	recordFailure func(error)
+	files vfs.FileSystem
+	index *Index
 }
 
 func (f fileSystem) openFile(path string, mode vfs.OpenMode) (pebblevfs.File, error) {
@@ -28,7 +28,7 @@ func (f fileSystem) openFile(path string, mode vfs.OpenMode) (pebblevfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: opened}, nil
+	return &file{File: opened, index: f.index, isTable: filepath.Ext(path) == ".sst" || filepath.Base(path) == runFileName}, nil
 }
 
 func (f fileSystem) Create(path string, _ pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
@@ -87,7 +87,9 @@ func (fileSystem) ReuseForWrite(string, string, pebblevfs.DiskWriteCategory) (pe
 // file adds the position of sequential reads and writes.
 type file struct {
 	vfs.File
-	offset int64
+	offset  int64
+	index   *Index
+	isTable bool
 }
 
 func (f *file) Read(data []byte) (int, error) {
@@ -99,6 +101,11 @@ func (f *file) Read(data []byte) (int, error) {
 }
 
 func (f *file) Write(data []byte) (int, error) {
+	if f.isTable {
+		if f.index.pacer.Yield(); f.index.isClosing.Load() {
+			return 0, errClosed
+		}
+	}
 	count, err := f.WriteAt(data, f.offset)
 	f.offset += int64(count)
 	return count, err
@@ -124,7 +131,7 @@ type directory struct {
 
 // Sync records its error instead of returning it, since Pebble would panic.
 func (d directory) Sync() error {
-	d.owner.recordFailure(d.owner.files.SyncDirectory(d.path))
+	d.owner.index.recordFailure(d.owner.files.SyncDirectory(d.path))
 	return nil
 }
 

@@ -20,7 +20,6 @@ import (
 	"io/fs"
 	"math/bits"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +67,10 @@ type Index struct {
 	directory string
 	coverage  atomic.Pointer[[]Coverage]
 	failure   atomic.Pointer[error]
+	scheduler compactionScheduler
+	pacer     Pacer
+	// isClosing fails the writes of tables, since a compaction can take minutes.
+	isClosing atomic.Bool
 
 	// Each call holds mutex for reading, since Pebble panics after its Close.
 	mutex    sync.RWMutex
@@ -78,12 +81,13 @@ type Index struct {
 func Open(files vfs.FileSystem, directory string) (*Index, error) {
 	x := &Index{directory: directory}
 	x.options = &pebble.Options{
-		FS: &fileSystem{files, x.recordFailure}, Logger: failureLogger{x}, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		FS: fileSystem{files, x}, Logger: failureLogger{x}, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
 		CacheSize: cacheBytes, MemTableSize: 64 << 10, MaxOpenFiles: maxOpenFiles, MaxManifestFileSize: 4 << 20, DisableTableStats: true,
 		L0CompactionThreshold: compactedRunCount, L0StopWritesThreshold: 1 << 20, LBaseMaxBytes: 64 << 20,
 		EventListener: &pebble.EventListener{BackgroundError: x.recordFailure, DataCorruption: func(info pebble.DataCorruptionInfo) { x.recordFailure(info.Details) }},
 	}
-	x.options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
+	x.options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, getMaxCompactions() }
+	x.options.Experimental.CompactionScheduler = &x.scheduler
 	x.options.Experimental.FileCacheShards, x.options.Experimental.ReadSamplingMultiplier = 1, -1
 	x.options.Levels[0].BlockSize, x.options.TargetFileSizes[0] = 16<<10, 8<<20
 	x.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -95,6 +99,7 @@ func Open(files vfs.FileSystem, directory string) (*Index, error) {
 	if err := cmp.Or(x.loadCoverage(), x.GetFailure()); err != nil {
 		return nil, errors.Join(fmt.Errorf("read the index in %s: %w", directory, err), x.Close())
 	}
+	x.scheduler.startCompactions()
 	return x, nil
 }
 
@@ -128,8 +133,10 @@ func (x *Index) GetFailure() error {
 	return nil
 }
 
-// Close waits for the calls and the compaction in progress.
+// Close cancels the compactions, and waits for the calls in progress.
 func (x *Index) Close() (err error) {
+	x.isClosing.Store(true)
+	x.scheduler.Unregister()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.database != nil {
@@ -198,6 +205,7 @@ func (x *Index) ListRanges() (ranges []interval.Range) {
 // IsBusy reports whether further runs should wait for a compaction, since each one slows every seek.
 func (x *Index) IsBusy() (isBusy bool) {
 	_ = x.useDatabase(func() error { // The next AddRun reports a failure.
+		x.scheduler.grantWaiting()
 		isBusy = x.database.Metrics().Levels[0].Sublevels >= maxUncompactedRuns
 		return nil
 	})
