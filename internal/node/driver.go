@@ -36,6 +36,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		return nil, err
 	}
 	n := s.node
+	reserveHeap(n.genesis.AccountCount)
 	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.SetAccumulator(state.Ancestry) }); err != nil {
 		return nil, err
 	}

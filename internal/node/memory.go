@@ -5,10 +5,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/platform/memory"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	memoryTargetBytes = 160 << 20
 	// runtimeOverheadBytes is for what the limit counts besides the heap, such as stacks.
 	runtimeOverheadBytes = 16 << 20
+	// A network from this size on is built for load, so its validators reserve their heap if their hosts have the memory.
+	minReservingAccountCount = 500_000
+	minReservingShareBytes   = 3 * memoryTargetBytes
 )
 
 // The memory limit belongs to the process.
@@ -45,4 +51,26 @@ func adjustAfterEachCollection() {
 	debug.SetMemoryLimit(computeMemoryLimit(ledgerBytes.Load(), int64(samples[0].Value.Uint64())))
 	// The object holds a pointer, so that it shares its allocation with no other.
 	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterEachCollection() }, struct{}{})
+}
+
+// reserveHeap touches the whole heap, and from then on collects only when that is full. On a virtual machine, the page
+// faults of a growing heap can take the first second of a peak in load. See journal/reserved-heap.md.
+func reserveHeap(accountCount int) {
+	shareBytes, _ := strconv.ParseInt(os.Getenv(nodeconfig.MemoryShareVariable), 10, 64) // A node without a host has no share.
+	if accountCount < minReservingAccountCount || shareBytes < minReservingShareBytes || os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
+		return
+	}
+	// A collection of a partly filled heap would return the rest to the kernel. This also ends the periodic ones.
+	debug.SetGCPercent(-1)
+	const chunkBytes = 4 << 20
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(cycles)
+	for firstCycle, size := cycles[0].Value.Uint64(), 0; cycles[0].Value.Uint64() == firstCycle && size < memoryTargetBytes; size += chunkBytes {
+		chunk := make([]byte, chunkBytes)
+		memory.AdviseHugePages(chunk)
+		for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
+			chunk[offset] = 1
+		}
+		metrics.Read(cycles)
+	}
 }

@@ -3,10 +3,13 @@ package node
 import (
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
 )
 
 func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
@@ -26,4 +29,19 @@ func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "off")
 	limitMemory(10_000_000)
 	require.EqualValues(t, 15, ledgerBytes.Load()>>20, "GOMEMLIMIT takes precedence")
+}
+
+func TestHeapIsReservedOnlyForALargeNetworkOnAHostWithTheMemory(t *testing.T) {
+	previousPercent := debug.SetGCPercent(100)
+	defer debug.SetGCPercent(previousPercent)
+	t.Setenv("GOMEMLIMIT", "")
+	t.Setenv("GOGC", "")
+	isReserved := func(accountCount, shareMiB int) bool {
+		t.Setenv(nodeconfig.MemoryShareVariable, strconv.Itoa(shareMiB<<20))
+		reserveHeap(accountCount)
+		return debug.SetGCPercent(100) < 0
+	}
+	require.False(t, isReserved(100_000, 1000))
+	require.False(t, isReserved(1_000_000, 200))
+	require.True(t, isReserved(1_000_000, 1000))
 }

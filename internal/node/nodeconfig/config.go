@@ -180,6 +180,9 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 	return time.Duration(milliseconds * float64(time.Millisecond))
 }
 
+// MemoryShareVariable is the environment variable in which a host gives a node its memory, in bytes, divided by its number of nodes.
+const MemoryShareVariable = "SNOWNET_MEMORY_SHARE"
+
 // DrainedFileName is the empty file that a node creates beside its control file after a drain.
 const DrainedFileName = "drained"
 

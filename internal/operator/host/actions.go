@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/label"
@@ -212,12 +213,15 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 const nodeTimerSlack = 2 * time.Millisecond
 
 // buildEnvironment limits a node to twice its share of the cores, and at least 2 threads. With the
-// Go default, each of a host's nodes would run a scheduler and a collector thread on every core.
+// Go default, each of a host's nodes would run a scheduler and a collector thread on every core. It also gives the node its share of the memory.
 func (l *Local) buildEnvironment() []string {
 	entries, _ := os.ReadDir(l.getPath(nodesDirectoryName))
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := min(coreCount, max(2, 2*coreCount/max(1, len(entries))))
-	return []string{"GOMAXPROCS=" + cmp.Or(l.Environment.GetVariable("GOMAXPROCS"), strconv.Itoa(threadCount))}
+	return []string{
+		"GOMAXPROCS=" + cmp.Or(l.Environment.GetVariable("GOMAXPROCS"), strconv.Itoa(threadCount)),
+		fmt.Sprint(nodeconfig.MemoryShareVariable, "=", memory.GetTotalBytes()/uint64(max(1, len(entries)))),
+	}
 }
 
 // stopProcess ends the process, and records that it must not be started again automatically. The
