@@ -16,15 +16,16 @@ func TestFormatSwitchUnderFaults(t *testing.T) {
 }
 
 // upgradeAtUndecidedBlock upgrades seven validators at the instant at which lockCount of them have durably locked a
-// chain.Format0 block with transfers, and none has accepted it. It returns that block's history.
-func upgradeAtUndecidedBlock(t *testing.T, seed uint64, lockCount int) (*Cluster, *blockHistory) {
+// chain.Format0 block with transfers, at most maxHolderCount hold it, and none has accepted it.
+// It returns that block's history.
+func upgradeAtUndecidedBlock(t *testing.T, seed uint64, lockCount, maxHolderCount int) (*Cluster, *blockHistory) {
 	c, err := NewCluster(seed, 7, chain.DefaultParameters())
 	require.NoError(t, err)
 	c.format = chain.Format0
 	c.startLoad(chaosLoad, time.Second)
 	for endAt := c.now + 5*time.Second; c.runNextEvent(endAt); {
 		for _, history := range c.checker.blocks {
-			if len(history.lockers[0]) == lockCount && len(history.acceptors) == 0 && len(history.block.Transfers) > 0 {
+			if len(history.lockers[0]) == lockCount && len(history.holders) <= maxHolderCount && len(history.acceptors) == 0 && len(history.block.Transfers) > 0 {
 				c.upgradeFormat()
 				return c, history
 			}
@@ -47,7 +48,7 @@ func (c *Cluster) finishUpgrade(t *testing.T) {
 func TestBlockThatAQuorumLockedIsAcceptedInItsOldFormat(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		c, locked := upgradeAtUndecidedBlock(t, seed, 5)
+		c, locked := upgradeAtUndecidedBlock(t, seed, 5, 7)
 		// The quorum that starts first has as few lockers as possible.
 		lockers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !locked.lockers[0][n.disk.id] })
 		for _, n := range c.nodes {
@@ -65,7 +66,7 @@ func TestBlockThatAQuorumLockedIsAcceptedInItsOldFormat(t *testing.T) {
 func TestLockerOfAnOldBlockFollowsASwitchAtTheSameHeight(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		c, locked := upgradeAtUndecidedBlock(t, seed, 1)
+		c, locked := upgradeAtUndecidedBlock(t, seed, 1, 1)
 		for _, n := range c.nodes {
 			if !locked.holders[n] {
 				n.start()
