@@ -49,6 +49,9 @@ func (m *LoadMeter) AddSample(busyShare float64) Load {
 // SetOwnLoad sets what the next Beat publishes.
 func (t *Table) SetOwnLoad(load Load) { t.ownLoad = load }
 
+// GetOwnLoad returns the last argument of SetOwnLoad.
+func (t *Table) GetOwnLoad() Load { return t.ownLoad }
+
 // GetLoad returns the last Load that the validator in slot is known to have published.
 func (t *Table) GetLoad(slot roster.Slot) Load { return Load(t.getCounter(int(slot)) % degradedBit) }
 

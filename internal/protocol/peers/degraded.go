@@ -5,6 +5,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -45,7 +46,8 @@ func (v *View) noteOwnLink(peer chain.ValidatorID, roundTrip time.Duration) {
 	}
 	l.hasLocalAnswer, l.lastRoundTrip = l.hasLocalAnswer || v.IsLocal(peer), roundTrip
 	// The answers that have waited out a pause of this process arrive together.
-	l.isDegraded = l.hasLocalAnswer && l.slowCount >= minSlowAnswerCount && now-l.firstSlowAt >= threshold/2 && now-l.fastAt >= 2*threshold
+	l.isDegraded = l.hasLocalAnswer && l.slowCount >= minSlowAnswerCount && now-l.firstSlowAt >= threshold/2 && now-l.fastAt >= 2*threshold &&
+		(l.isDegraded || v.table.GetOwnLoad() < liveness.FullLoad) // On a saturated core, the delay is its own.
 }
 
 // GetDegradedRoundTrip returns the node's latest round trip if its peers avoid it as degraded, and otherwise 0.

@@ -79,7 +79,7 @@ func (v *View) refreshRoles() {
 	height, incumbent := tip.Height+1, tip.GetHeader().Successor
 	// Once the height of an invalid block is decided, the chain says whether its proposer was replaced.
 	isInvalid := v.demotions[incumbent].Fault == Invalid && v.demotions[incumbent].Height > v.chain.GetRoot().Height
-	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) || isInvalid {
+	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) && v.isNextBlockLate() || isInvalid {
 		incumbent = 0
 	}
 	termLength := proposer.GetTermLength(v.step.Parameters)
@@ -100,6 +100,13 @@ func (v *View) refreshRoles() {
 	if isNewTerm || r.current.Rank != previousRank && IsOnStandby(&r.current) {
 		v.openRelayStreams()
 	}
+}
+
+// isNextBlockLate keeps a proposer in its role while its blocks arrive. Its heartbeat is among the first to be late under
+// load, and each validator that suspected it would send all its transfers elsewhere.
+func (v *View) isNextBlockLate() bool {
+	tip := v.chain.GetTip()
+	return tip.Block == nil || v.step.Now > tip.ArrivedAt+v.GetBlockInterval()+v.GetAckTimeout(false)+v.step.Timing.MaxLateness
 }
 
 // IsOnStandby reports whether roles make the node a proposer or one of the first backups.

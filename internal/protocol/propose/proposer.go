@@ -137,8 +137,8 @@ func (p *Proposer) getProposalTimes(parent *consensus.Node, rank int) (busyAt, i
 	case p.isRacing():
 		return p.getRacingTimes(parent)
 	case previous != 0 && previous != p.step.Self.ID:
-		// The proposer is suspected. After a stall it may only be among the last to be heard again.
-		dueAt := max(parent.ArrivedAt+interval/2, p.step.Now-p.peers.GetQuorumTime()+p.getDeliveryTimeout()) + p.getBackupDelay(0)
+		// The proposer is suspected. After a stall it may only be among the last to be heard again, and under load be busy.
+		dueAt := max(parent.ArrivedAt+interval, p.step.Now-p.peers.GetQuorumTime(), p.blockedAt) + p.getDeliveryTimeout() + p.getBackupDelay(0)
 		return dueAt, max(dueAt, parent.ArrivedAt+proposer.IdleInterval)
 	case parent != p.last:
 		interval /= 2 // The parent took about the rest to get here.
