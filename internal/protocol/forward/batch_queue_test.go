@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 const sizeLimit = 4096
@@ -218,4 +220,25 @@ func TestProposerPassesItsBatchesToItsSuccessor(t *testing.T) {
 	receivers, batches := runForwarder(h.Validator, h.Forwarder, time.Millisecond)
 	require.Equal(t, []chain.ValidatorID{successor, successor}, receivers)
 	require.Equal(t, [][]chain.Transfer{queued.Transfers, late.Transfers}, [][]chain.Transfer{batches[0].Transfers, batches[1].Transfers})
+}
+
+// newHolderOverBudget returns a holder whose batches need verdicts.
+func newHolderOverBudget(t *testing.T, v *parttest.Validator) *holder {
+	authority := &verdict.Authority{Key: verdict.DeriveKey(nil), Machine: 1, PublicKeys: make(chain.Accounts, parttest.AccountCount*chain.AccountSize)}
+	verifier := verification.New(v.Context, v.Chain, v.Peers, authority)
+	verifier.Gather(make([]chain.Transfer, v.Parameters.SignatureBudget))
+	require.True(t, verifier.IsOverBudget())
+	return &holder{Validator: v, Forwarder: forward.New(v.Context, v.Chain, v.Peers, verifier)}
+}
+
+func TestProposerOverBudgetProposesItsOwnRunAtTheGapLimit(t *testing.T) {
+	const runLength = 2000
+	h := newHolderOverBudget(t, newHolderAtGapLimit(t, 1).Validator)
+	for offset := range uint64(runLength) {
+		require.NoError(t, h.Submit(newTransfer(1, nextNonceAtLimit+offset), 0))
+	}
+	require.NoError(t, h.Submit(newTransfer(2, 0), 0))
+	block, selection := h.proposeOn(h.Chain.GetTip(), 0)
+	require.Len(t, selection.Batches, 1)
+	require.Len(t, block.Transfers, runLength+1)
 }

@@ -200,11 +200,12 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 	if hasStream && l.windows[overdueClass] == 0 {
 		overdueWindow = 1 // The receiver has not stated its room.
 	}
+	var kept []*mempool.Entry
 	for len(l.unacked)+len(l.sealed) < window {
 		hasRecent, _ := l.HasWaiting(f.step.Now)
 		entries := f.takeBatch(l, size, hasRecent || len(l.unacked)+len(l.sealed) < overdueWindow)
 		if len(entries) == 0 {
-			return
+			break
 		}
 		if l == &f.pending {
 			f.sendEntries(l, entries, to, others)
@@ -215,8 +216,16 @@ func (f *Forwarder) fillWindow(l *link, window int, to chain.ValidatorID, others
 			f.sealBatch(batch, ageClass(class), hasStream)
 		}
 		f.sendSealed(to, others)
-		f.sendLoose(loose, to, others)
-		l.nextSendAt = f.step.Now + f.getSealInterval()
+		if l.nextSendAt = f.step.Now + f.getSealInterval(); to == f.step.Self.ID {
+			kept = append(kept, loose...)
+		} else if len(loose) > 0 {
+			f.sendEntries(l, loose, to, others)
+		}
+	}
+	// A sole proposer keeps its loose entries for its next selection. They are parked only now, or neighbors would
+	// release each other without end.
+	for _, entry := range kept {
+		f.parkEntry(l, entry, f.getEntryState(f.chain.GetTip(), entry))
 	}
 }
 

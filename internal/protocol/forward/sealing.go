@@ -95,14 +95,3 @@ func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID)
 		return true
 	})
 }
-
-// sendLoose is sendEntries for the pool. A sole proposer keeps the entries for its next selection.
-func (f *Forwarder) sendLoose(entries []*mempool.Entry, to chain.ValidatorID, others []chain.ValidatorID) {
-	if len(entries) > 0 && to != f.step.Self.ID {
-		f.sendEntries(&f.pool, entries, to, others)
-		return
-	}
-	for _, entry := range entries {
-		f.parkEntry(&f.pool, entry, f.getEntryState(f.chain.GetTip(), entry))
-	}
-}

@@ -24,6 +24,7 @@ func fillAccountNonceWindow(t *testing.T, v *parttest.Validator, account uint32)
 	for part := range slices.Chunk(transfers, chain.DefaultBlockTransfers) {
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{}, part...)}))
 		v.SyncLog()
+		v.Chain.TakeChanges()
 	}
 	v.Now += time.Second
 }
