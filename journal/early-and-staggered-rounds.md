@@ -42,6 +42,21 @@ On real processes, with `scripts/measure-load.sh BINARY 60 5000 12` on 32 idle c
 The same holds once many peers are suspected, since the tree avoids them. Validators used to gossip at their whole query rate for as long as the fault lasted. Without that, a paused fifth at 20,000/s
 leaves the median machine at 41% instead of 50%.
 
+## Timeouts must not add load
+
+With over an eighth of its queries unanswered, a validator used to gossip at its whole query rate, and an overloaded network leaves that many unanswered. Now it counts in the tree instead, follow-up rounds have
+an allowance, and only a waiting client gets fast gossip. The model's faults take as long as before, so the tree alone was doing the work.
+
+| Fault | Before | After | Rounds in 3 s, before and after |
+| --- | --- | --- | --- |
+| A fifth paused, 5,000/s | 222 / 875 | 221 / 857 | |
+| A site lost, 5,000/s | 197 / 609 | 196 / 610 | |
+| A fifth slow, 10,000/s | 387 / 1,147 | 362 / 1,088 | 47,200 and 27,700 |
+| A fifth lossy, 10,000/s | 466 / 982 | 325 / 814 | 28,600 and 21,800 |
+
+A lossy fifth at first became slower, 528 / 1,154. It loses under an eighth of the queries, yet most pooled tallies wait for a timeout. So validators now report to the tree from 3% on, and a waiting client
+takes its result at once. Letting that client adopt a peer's acceptance too was wrong: with 1% loss and spread clients, the sampled share fell to 64%, against 80% without.
+
 ## The interval
 
 It is the greatest of three: 150 ms times the rate over 25,000 transfers/s; the old stretch by the time to a decision; and a floor that follows the loads that validators publish.

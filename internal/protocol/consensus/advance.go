@@ -83,8 +83,10 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 	if root.Height >= c.GetHorizon() {
 		return false
 	}
-	if quorumSize := c.GetQuorumSize(root.Height + 1); root.decision.HasShortcut(quorumSize) {
-		if contest, isHeld := c.describeContest(root); isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&contest)) {
+	quorumSize := c.GetQuorumSize(root.Height + 1)
+	if shortcut := root.decision.GetShortcut(quorumSize); shortcut != 0 {
+		contest, isHeld := c.describeContest(root)
+		if contest.IsCounted = shortcut == snow.Counted; isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&contest)) {
 			c.shortcutAt = policy.GetShortcutTime(&contest)
 			return false
 		}

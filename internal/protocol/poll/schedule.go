@@ -52,6 +52,8 @@ type schedule struct {
 	usesGossip, countsInTree bool
 	// needsFollowUp says that an answer has been late in a uniform round.
 	needsFollowUp bool
+	// followUpsEmptyAt is when the allowance of follow-up rounds would have been empty, had it been filling ever since.
+	followUpsEmptyAt time.Duration
 	// early is the latest early round, until its block arrives.
 	early earlyRound
 }
@@ -59,18 +61,21 @@ type schedule struct {
 // Start gives the Poller a full budget.
 func (p *Poller) Start() {
 	now := p.step.Now
-	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap}
+	p.schedule = schedule{budget: budget{p.step, now - budgetDepth}, lastRoundAt: now - readiness.MaxStepGap, followUpsEmptyAt: now - maxFollowUps*p.step.Timing.FollowUpInterval}
 }
 
-// CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree.
-func (p *Poller) CountsOwnedLocks() bool { return p.schedule.usesGossip || p.schedule.countsInTree }
+// CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree. It does
+// so well before sampling gives way, since the tree needs a quorum's reports and each node sees another share of losses.
+func (p *Poller) CountsOwnedLocks() bool {
+	return p.schedule.usesGossip || p.schedule.countsInTree || p.peers.GetLossShare() > maxLossShare/4
+}
 
 // CanVote implements consensus.Policy.
 func (p *Poller) CanVote(height uint64) bool { return p.gates.CanVote() && p.peers.IsSelfVoter(height) }
 
 // prefersSamples reports whether the network is large and steady enough for the node's own test to decide.
 func (p *Poller) prefersSamples() bool {
-	return !p.CountsOwnedLocks() && p.peers.GetSpan().Size >= minSampledRoster && p.step.Parameters.Evidence == chain.SampledEvidence
+	return !p.schedule.usesGossip && !p.schedule.countsInTree && p.peers.GetSpan().Size >= minSampledRoster && p.step.Parameters.Evidence == chain.SampledEvidence
 }
 
 // GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
@@ -78,7 +83,9 @@ func (p *Poller) prefersSamples() bool {
 func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
 	networkHeight, _ := p.gates.GetNetworkHead()
 	isStraggler := networkHeight > contest.Height+2+p.getStaggerLag(contest) || !p.gates.CanVote()
-	if isStraggler || !p.prefersSamples() {
+	// The tree finds a quorum only if most validators lose queries, and then each pooled tally waits for a timeout.
+	isCountedForClient := contest.IsCounted && contest.UrgentHeight != 0 && p.CountsOwnedLocks()
+	if isStraggler || !p.prefersSamples() || isCountedForClient {
 		return 0
 	}
 	return p.getOverdueTime(contest)
@@ -128,7 +135,8 @@ func (p *Poller) needsTooManySamples() bool {
 // shouldCountInTree reports whether the tree decides owned blocks. It avoids suspects, so it then needs no gossip beside it.
 func (p *Poller) shouldCountInTree() bool {
 	size := p.peers.GetSpan().Size
-	return p.step.Parameters.Proposers == 1 && size > maxDirectRoster && (size < minSampledRoster || p.needsTooManySamples())
+	return p.step.Parameters.Proposers == 1 && size > maxDirectRoster &&
+		(size < minSampledRoster || p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples())
 }
 
 // shouldGossip reports whether rounds should spread the sets of backers, because neither samples nor
@@ -138,10 +146,10 @@ func (p *Poller) shouldGossip() bool {
 	switch {
 	case p.isSmall() || !p.peers.HasQuorum():
 		return false
-	case parameters.Evidence == chain.CountedEvidence || p.peers.GetLossShare() > maxLossShare:
+	case parameters.Evidence == chain.CountedEvidence:
 		return true
 	case parameters.Proposers > 1:
-		return p.needsTooManySamples()
+		return p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples()
 	default:
 		return slices.ContainsFunc(p.schedule.contests, func(contest consensus.Contest) bool { return !contest.IsOwned })
 	}
@@ -167,7 +175,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	p.startGossipRound()
 	// In a stream of blocks, the first rounds do the work of plain ones.
 	isStreaming := !s.usesGossip && !p.step.AwaitDeadline(p.getStreamEnd())
-	p.startFollowUpRound(isStreaming)
+	p.startFollowUpRound(!s.usesGossip && p.getStreamEnd() != 0)
 	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), max(interval+p.step.Timing.LateBlockMargin, p.step.Timing.MinPlainRoundInterval))
 }
 
@@ -325,12 +333,17 @@ func (p *Poller) startGossipRound() {
 	if len(s.contests) == 0 && !p.isDetectingFailures() || !p.peers.HasQuorum() {
 		return
 	}
+	interval := p.step.Timing.MinGossipInterval
 	if !s.usesGossip {
 		if requiredCount += p.getRoundSize(); len(s.contests) > 0 && !p.step.AwaitDeadline(p.getOverdueTime(&s.contests[0])) {
 			return
 		}
+		// In an overloaded network every height is overdue, and only a waiting client is worth the queries.
+		if len(s.contests) > 0 && s.contests[0].UrgentHeight == 0 && p.step.Parameters.Proposers == 1 {
+			interval = p.step.Timing.MinPlainRoundInterval + p.getLoadDelay()
+		}
 	}
-	if !p.step.AwaitDeadline(s.lastGossipAt+p.step.Timing.MinGossipInterval) || !s.budget.await(requiredCount) {
+	if !p.step.AwaitDeadline(s.lastGossipAt+interval) || !s.budget.await(requiredCount) {
 		return
 	}
 	slots := p.peers.DrawLocal(gossipLocalSize)
@@ -343,5 +356,5 @@ func (p *Poller) startGossipRound() {
 		s.lastRoundAt = p.step.Now
 	}
 	p.sendRound(&round{slots: slots})
-	p.step.WakeAt(max(p.step.Now+p.step.Timing.MinGossipInterval, s.budget.getAffordableAt(requiredCount)))
+	p.step.WakeAt(max(p.step.Now+interval, s.budget.getAffordableAt(requiredCount)))
 }

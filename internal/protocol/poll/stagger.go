@@ -15,6 +15,8 @@ const (
 	maxStride = 4
 	// A turn selects at least minTurnSize validators of a site, so that a pooling round finds enough of them.
 	minTurnSize = 20
+	// maxFollowUps rounds suffice for a suspicion. Peers that are late for longer are slow, and more queries would only add load.
+	maxFollowUps = 8
 )
 
 // getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
@@ -74,10 +76,11 @@ func (p *Poller) watchRound(r *round) {
 }
 
 // startFollowUpRound sends a plain round between turns. A suspicion rests on a number of queries, so turns
-// alone would detect failures slowly. While many peers are silent, each such round causes the next.
-func (p *Poller) startFollowUpRound(isStreaming bool) {
-	s := &p.schedule
-	if s.needsFollowUp && isStreaming && s.budget.has(2*p.getRoundSize()) {
+// alone would detect failures slowly. While many peers are silent, each such round causes the next, up to maxFollowUps.
+func (p *Poller) startFollowUpRound(isUnderLoad bool) {
+	s, interval := &p.schedule, p.step.Timing.FollowUpInterval
+	if s.needsFollowUp && isUnderLoad && p.step.Now >= s.followUpsEmptyAt+interval && s.budget.has(2*p.getRoundSize()) {
+		s.followUpsEmptyAt = max(s.followUpsEmptyAt, p.step.Now-maxFollowUps*interval) + interval
 		p.sendUniformRound(&round{isRepresentative: true}, nil)
 	}
 	s.needsFollowUp = false

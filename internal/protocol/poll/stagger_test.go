@@ -227,3 +227,18 @@ func TestLateAnswerCausesOneFollowUpRound(t *testing.T) {
 		require.Equal(t, expectedCount, plainCount, "with %d silent peers", silentCount)
 	}
 }
+
+// Every answer comes after its round has timed out, as in an overloaded network.
+func TestLastingTimeoutsDoNotTakeTheWholeQueryRate(t *testing.T) {
+	const blockCount = 200
+	s := newStream(t)
+	for index := range blockCount {
+		if s.lockBlock(streamInterval); index >= 20 {
+			require.NoError(t, s.Chain.ImportAccepted(s.blocks[:len(s.blocks)-20]))
+		}
+		s.poller.CloseRounds()
+		s.startRounds()
+	}
+	require.True(t, s.poller.CountsOwnedLocks())
+	require.Less(t, float64(s.Counters.Queries)/(blockCount*streamInterval.Seconds()), 0.8*float64(s.Parameters.QueryRate))
+}

@@ -240,10 +240,12 @@ func (d *Decision) shouldOpenBallot(answerCount int, opinions []Opinion) bool {
 	return 2*countPreferring(opinions, preference) > answerCount && 2*inBallot > answerCount
 }
 
-// HasShortcut reports whether counted or adopted evidence would decide, if WeighEvidence allowed it.
-func (d *Decision) HasShortcut(quorumSize int) bool {
-	_, basis := d.findShortcut(quorumSize)
-	return d.decided.IsZero() && basis != 0
+// GetShortcut returns Counted or Adopted if such evidence would decide once WeighEvidence allows it, and otherwise 0.
+func (d *Decision) GetShortcut(quorumSize int) (basis Basis) {
+	if d.decided.IsZero() {
+		_, basis = d.findShortcut(quorumSize)
+	}
+	return basis
 }
 
 func (d *Decision) findShortcut(quorumSize int) (chain.Hash, Basis) {

@@ -39,8 +39,8 @@ func TestExactEvidenceCountsEachMemberOnce(t *testing.T) {
 	for _, slot := range []roster.Slot{0, 0, 700} {
 		decision.Observe(slot, &Stance{Lock: testLock, HighestLock: testLock, Lockers: newSet([]roster.Slot{0, slot})})
 	}
-	require.True(t, decision.HasShortcut(2))
-	require.False(t, decision.HasShortcut(3))
+	require.Equal(t, Counted, decision.GetShortcut(2))
+	require.Zero(t, decision.GetShortcut(3))
 }
 
 // Over every draw from a small roster in which one validator less than a quorum backs the claim, each

@@ -51,6 +51,8 @@ type Timing struct {
 	MinGossipInterval, SuspectProbeInterval time.Duration
 	// MaxTurnInterval is the time between a validator's first rounds above which it has a turn at every second height, instead of every fourth.
 	MaxTurnInterval time.Duration
+	// FollowUpInterval is the least mean time between the rounds that late answers cause.
+	FollowUpInterval time.Duration
 	// MinPlainRoundInterval is the least time between the rounds that look for a block that is late.
 	MinPlainRoundInterval time.Duration
 	// The time between blocks rises from MinBlockInterval to LoadedBlockInterval with the load, and to MaxBlockInterval under congestion.
@@ -99,7 +101,7 @@ func DefaultTiming() Timing {
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
 		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
-		MaxTurnInterval: 320 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond,
+		MaxTurnInterval: 320 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond, FollowUpInterval: time.Second,
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
