@@ -167,7 +167,9 @@ func (v *View) UpdateLiveness(isFit bool) {
 		v.table.SetOwnDegraded(v.ownLink.isDegraded)
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}
-	v.table.Refresh(v.step.Now, v.closedQueryCount, v.lastClosedAt)
+	// Rounds follow the blocks, so a heartbeat may need an interval and a round trip, however many queries this node sends.
+	extraTimeout := max(v.GetBlockInterval()+v.GetUsualRoundTrip()-liveness.MinTimeout, 0)
+	v.table.Refresh(v.step.Now, v.closedQueryCount, v.lastClosedAt-extraTimeout)
 	avoidsDegraded := v.canAvoidDegraded()
 	for slot := range roster.Slot(len(v.live)) {
 		isDegraded := avoidsDegraded && v.table.IsLive(slot) && v.table.IsDegraded(slot)
