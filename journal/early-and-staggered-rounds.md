@@ -59,9 +59,13 @@ takes its result at once. Letting that client adopt a peer's acceptance too was 
 
 ## The interval
 
-It is the greatest of three: 150 ms times the rate over 25,000 transfers/s; the old stretch by the time to a decision; and a floor that follows the loads that validators publish.
+It is the greatest of three: 150 ms times the rate over 50,000 transfers/s; the old stretch by the time to a decision; and a floor that follows the loads that validators publish.
+But it is no longer than it takes to fill half a block. Without that, six validators carried only 76,000 of 150,000 transfers/s, in full blocks 150 ms apart.
 
-The third was not planned. With `--cost-scale 1`, and before blocks entered each machine only once, 50 ms gave 440 / 960 where 100 ms gave 296 / 418. The slowest machines saturated, while the
+The rate is in it because loads come too late for a step. It first reached 150 ms at 25,000/s. At 30,000/s and `--cost-scale 0.65` that gave 357 / 488 at 52% CPU, where 90 to 100 ms gives 332 / 470 at 57%.
+With turns at every second height instead of every fourth, the shorter interval lost: 365 / 532.
+
+The floor was not planned. With `--cost-scale 1`, and before blocks entered each machine only once, 50 ms gave 440 / 960 where 100 ms gave 296 / 418. The slowest machines saturated, while the
 quorum decided in time, so the proposer saw nothing.
 
 | Floor | Model at `--cost-scale 1`, from the second at which it had settled |

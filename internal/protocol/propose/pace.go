@@ -23,7 +23,7 @@ const (
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target.
 	intervalShare = 0.75
 	// The interval grows in proportion to the transfers a second, and reaches LoadedBlockInterval at loadedRate.
-	loadedRate = 25_000
+	loadedRate = 50_000
 	// It also rises by intervalRise a block while over minFullShare of the validators have FullLoad, and does not fall while
 	// minHighShare have HighLoad. Both need minMediumShare with MediumLoad, so that a sick fifth alone delays nobody.
 	minMediumShare, minHighShare, minFullShare = 0.25, 0.05, 0.02
@@ -80,15 +80,15 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 	decisionTime := min(p.chain.GetDecisionTime(), p.peers.GetQuorumTime()) // The wait for a quorum says nothing about the capacity.
 	excess := max(decisionTime-proposer.GetTargetDecisionTime(p.step.Parameters)/2, 0)
 	interval := max(minInterval, time.Duration(parent.GetHeader().IntervalMs)*time.Millisecond)
-	target := min(minInterval+time.Duration(intervalShare*float64(excess)), p.step.Timing.MaxBlockInterval)
+	maxTarget := p.step.Timing.MaxBlockInterval
+	target := min(minInterval+time.Duration(intervalShare*float64(excess)), maxTarget)
 	if parent.Block != nil {
 		load := min(float64(len(parent.Block.Transfers))/interval.Seconds()/loadedRate, 1)
 		target = max(target, time.Duration(load*float64(p.step.Timing.LoadedBlockInterval)))
-		if len(parent.Block.Transfers) > p.step.Parameters.BlockTransfers*15/16 {
-			target = minInterval // A longer interval would not make the blocks any larger.
-		}
+		// Blocks keep half of their limit free, for bursts and for a backlog.
+		maxTarget = max(interval*time.Duration(p.step.Parameters.BlockTransfers/2)/time.Duration(len(parent.Block.Transfers)+1), minInterval)
 	}
-	return uint16(max((3*interval+target)/4, p.getIntervalForCPU(interval)).Milliseconds())
+	return uint16(min(max((3*interval+target)/4, p.getIntervalForCPU(interval)), (3*interval+maxTarget)/4).Milliseconds())
 }
 
 // getIntervalForCPU returns the least interval that the validators' machines allow after interval. The busiest

@@ -33,7 +33,7 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		transferCount                      int
 		expectedIntervalMs, expectedTarget int
 	}{
-		{150 * time.Millisecond, 1000, 67, 8709},
+		{150 * time.Millisecond, 1000, 52, 8709},
 		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 87, 2000},
 		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 5000 - chain.DefaultBlockTransfers},
@@ -59,7 +59,7 @@ func settleInterval(p *Proposer, startMs uint16, transferRate int) uint16 {
 
 func TestIntervalRisesWithTheRateOfTransfers(t *testing.T) {
 	_, p := newPacedProposer(t)
-	for transferRate, expectedMs := range map[int]int{100: 50, 5000: 50, 15_000: 90, 30_000: 150, 50_000: 150} {
+	for transferRate, expectedMs := range map[int]int{100: 50, 5000: 50, 15_000: 50, 30_000: 90, 50_000: 150, 100_000: 82, 200_000: 50} {
 		require.InDelta(t, expectedMs, settleInterval(p, 50, transferRate), 4, "at %d transfers/s", transferRate)
 	}
 }

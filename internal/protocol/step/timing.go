@@ -101,7 +101,7 @@ func DefaultTiming() Timing {
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
 		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
-		MaxTurnInterval: 320 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond, FollowUpInterval: time.Second,
+		MaxTurnInterval: 400 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond, FollowUpInterval: time.Second,
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
