@@ -78,7 +78,9 @@ func (w *world) startClients() *clients {
 			if running := w.listRunningNodes(); len(running) > 0 {
 				// A node that has just started is the most likely to be wrong.
 				target, random := drawElement(readRandom, running[len(running)-1], drawElement(readRandom, running...)), splitRandom(readRandom)
-				w.workers.Go(func() { drawElement(random, w.readAccount, w.lookUpAnswer, w.readBlock)(random, target) })
+				w.workers.Go(func() {
+					drawElement(random, w.readAccount, w.lookUpAnswer, w.readBlock, w.readAnyStatement)(random, target)
+				})
 			}
 		}
 	})
@@ -273,4 +275,36 @@ func (w *world) claimBlock(source *nodeProcess, block client.Block) {
 		}
 		return err
 	}})
+}
+
+func (w *world) readAnyStatement(random *rand.Rand, target *nodeProcess) {
+	_ = w.readStatement(target, random.Uint32N(accountCount)) // A node may be unavailable.
+}
+
+// readStatement checks that the first page of an account's statement equals a scan of the chain.
+func (w *world) readStatement(target *nodeProcess, account uint32) error {
+	ctx, cancel := context.WithTimeout(w.ctx, readTimeout)
+	defer cancel()
+	page, err := w.clients.connectNode(target).GetStatement(ctx, account, "", 0)
+	if err != nil {
+		return err
+	}
+	description := fmt.Sprintf("%s has listed %d transfers of account %d from height %d to %d", target.config.Name, len(page.Transfers), account, page.FromHeight, page.ThroughHeight)
+	w.writeLine("client", "%s", description)
+	w.addClaim(claim{promise: "P5", description: description, position: page.Position, check: func(c *referenceChain) error {
+		isListed := map[outcome]bool{}
+		for _, listed := range page.Transfers {
+			transfer := outcome{client.BlockTransfer{Payment: listed.Payment, Status: listed.Status, Reason: listed.Reason}, listed.Height}
+			if isListed[transfer] = true; listed.Reason != client.ReasonNonceConflict && c.outcomes[nonceKey{listed.From, listed.Nonce}] != transfer {
+				return fmt.Errorf("the chain lacks %+v", listed)
+			}
+		}
+		for _, decided := range c.outcomes {
+			if (decided.From == account || decided.To == account) && page.FromHeight <= decided.height && decided.height <= page.ThroughHeight && !isListed[decided] {
+				return fmt.Errorf("it omits %+v", decided)
+			}
+		}
+		return nil
+	}})
+	return nil
 }

@@ -17,6 +17,8 @@ import (
 
 const (
 	minNodeCount, maxNodeCount = 4, 8
+	// maxHostCount includes the hosts that are gone.
+	maxHostCount = 10
 	// stopCheckDelay outlasts the interval at which an agent starts the nodes that should run.
 	stopCheckDelay = 2 * time.Second
 )
@@ -306,7 +308,7 @@ func (w *world) runNeedlessDiscard(random *rand.Rand) {
 }
 
 func (w *world) runHostAddition(random *rand.Rand) {
-	if len(w.listHosts(true)) < 10 {
+	if len(w.listHosts(true)) < maxHostCount {
 		w.requireOperator()
 		w.addHost(random)
 		w.sleep(time.Second)

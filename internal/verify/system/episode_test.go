@@ -50,7 +50,7 @@ type episodeState struct {
 }
 
 func listActions() []action {
-	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listSequences())
+	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listSequences(), listLayoutChanges())
 }
 
 func (w *world) drawActions() (drawn []action) {

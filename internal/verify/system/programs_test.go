@@ -121,7 +121,10 @@ func (w *world) runNode(ctx context.Context, self *machine.Process, release stri
 	if w.isDamaged(config.DataDirectory) { // This start may be the first to notice.
 		w.changeEpisode(func(e *episodeState) { e.hasDiskFault, e.needsOperator = true, true })
 	}
-	w.applyStartCrash(self)
+	isRestored := strings.Contains(config.DataDirectory, restoredDirectoryPrefix)
+	if !isRestored {
+		w.applyStartCrash(self)
+	}
 	environment := node.NewEnvironment(self.GetEnvironment())
 	environment.RuleTable = buildRuleTable(release)
 	environment.ReadCPUTimes = func() (cpuload.Times, error) { return cpuload.Times{}, nil }
@@ -133,7 +136,7 @@ func (w *world) runNode(ctx context.Context, self *machine.Process, release stri
 	if err != nil {
 		return err
 	}
-	w.registerNode(&nodeProcess{Process: self, config: config, release: release, node: started, isRestored: strings.Contains(config.DataDirectory, restoredDirectoryPrefix)})
+	w.registerNode(&nodeProcess{Process: self, config: config, release: release, node: started, isRestored: isRestored})
 	go func() {
 		for !isClosed(self.Exited()) {
 			select {

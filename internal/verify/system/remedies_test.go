@@ -287,6 +287,12 @@ func (w *world) checkAllAnswers() {
 		w.cancel()
 		return
 	}
+	if target, err := drawElement(w.random, running...), error(nil); w.archiveCount > 0 && !readLocked(w, w.blocks.mayHaveLoss) && !w.waitUntil(settleTimeout, func() bool {
+		err = w.readStatement(target, w.random.Uint32N(accountCount))
+		return err == nil
+	}) {
+		w.fail("resume", "%s serves no statement: %v", target.config.Name, err)
+	}
 	for range min(20, len(answered)) {
 		sent, target := drawElement(w.random, answered...), drawElement(w.random, running...)
 		var isDropped bool

@@ -37,6 +37,8 @@ type layout struct {
 	depth, snapshotInterval                       uint64
 	evictionTimeout, linkDelay, transferInterval  time.Duration
 	retentionBytes, logSegmentBytes               int64
+	// storeCount history stores are directories that no fault hits. A single one is declared durable.
+	storeCount int
 }
 
 func drawLayout(random *rand.Rand) layout {
@@ -47,6 +49,9 @@ func drawLayout(random *rand.Rand) layout {
 		retentionBytes: drawElement[int64](random, 16<<10, 32<<10, 256<<10), logSegmentBytes: drawElement[int64](random, 8<<10, 64<<10),
 	}
 	drawn.snapshotInterval = drawn.depth * drawElement[uint64](random, 3, 4, 8)
+	if drawn.archiveCount > 0 {
+		drawn.storeCount = drawElement(random, 0, 0, 0, 1, 2)
+	}
 	return drawn
 }
 
@@ -249,6 +254,12 @@ func (w *world) createNetwork() {
 	arguments := []string{
 		"up", "--nodes", fmt.Sprint(w.nodeCount), "--accounts", fmt.Sprint(accountCount), "--balance", fmt.Sprint(openingBalance), "--archive", fmt.Sprint(w.archiveCount),
 		"--depth", fmt.Sprint(w.depth), "--snapshot-interval", fmt.Sprint(w.snapshotInterval), "--eviction-timeout", w.evictionTimeout.String(),
+	}
+	for index := range w.storeCount {
+		arguments = append(arguments, "--history-store", ensureDirectory(filepath.Join(w.directory, fmt.Sprint("store", index))))
+	}
+	if w.storeCount == 1 {
+		arguments = append(arguments, "--durable-store")
 	}
 	if w.hostCount == 0 {
 		arguments = append(arguments, "--sites", fmt.Sprint(w.siteCount))

@@ -1,0 +1,182 @@
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/process"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/verify/system/machine"
+)
+
+// listLayoutChanges returns what operators do to machines and directories by hand.
+func listLayoutChanges() []action {
+	return []action{
+		{name: "swap-addresses", weight: 3, needsAgents: true, isExclusive: true, run: (*world).swapAddresses},
+		{name: "return-replaced-host", weight: 5, needsAgents: true, isExclusive: true, run: (*world).returnReplacedHost},
+		{name: "lose-state-file", weight: 2, isExclusive: true, run: (*world).loseStateFile},
+		{name: "use-copy", weight: 3, isExclusive: true, run: (*world).useCopy},
+		{name: "start-by-hand", weight: 6, needsAgents: true, isExclusive: true, run: (*world).startByHand},
+	}
+}
+
+// runWhileOff calls change while the hosts are off, and waits for their agents.
+func (w *world) runWhileOff(change func() error, hosts ...*computer) {
+	for _, host := range hosts {
+		host.heldOffCount.Add(1)
+		host.isDiskReplaced.Store(true)
+		host.CutPower()
+	}
+	w.requireSuccess(hosts[0].ChangeDisk(change))
+	for _, host := range hosts {
+		host.heldOffCount.Add(-1)
+	}
+	w.waitUntil(resumeTimeout, func() bool {
+		return !slices.ContainsFunc(hosts, func(host *computer) bool { return findAgent(host) == nil })
+	})
+	w.sleep(time.Second)
+}
+
+// swapAddresses exchanges the disks of two hosts, which is the same to everybody else.
+func (w *world) swapAddresses(random *rand.Rand) {
+	hosts := shuffleSlice(random, w.listHosts(false))[:2]
+	w.requireOperator()
+	w.continueEpisode()
+	w.runWhileOff(func() error {
+		first, second := hosts[0].directory, hosts[1].directory
+		w.moveDamage(first, second)
+		return cmp.Or(os.Rename(first, first+".moving"), os.Rename(second, first), os.Rename(first+".moving", second))
+	}, hosts...)
+	w.operate(random, operation{arguments: drawElement(random, []string{"down"}, []string{"up"}, []string{"restart", "--all"}, append([]string{"drain"}, w.drawNames(random, 1)...))})
+	for _, operator := range w.operators {
+		w.startCommand(operator, "up", "--timeout=30s").wait()
+	}
+}
+
+// moveDamage lets the damage that the test has recorded below either directory apply to both.
+func (w *world) moveDamage(first, second string) {
+	w.runLocked(func() {
+		for path, damaged := range w.blocks.damaged {
+			for _, directory := range []string{first, second} {
+				w.blocks.damaged[filepath.Join(directory, "nodes", filepath.Base(filepath.Dir(path)), "data")] = damaged
+			}
+		}
+	})
+}
+
+// returnReplacedHost gives a host's address to a spare, on which 'up' creates its nodes again. The repaired
+// machine then returns at another address, with superseded copies of those nodes.
+func (w *world) returnReplacedHost(random *rand.Rand) {
+	if len(w.listHosts(true)) >= maxHostCount {
+		return
+	}
+	spare, operator := drawElement(random, w.listHosts(false)...), drawElement(random, w.operators...)
+	diskPath := filepath.Join(ensureDirectory(filepath.Join(spare.Root, unmountedDirectoryName, "replaced")), networkDirectoryName)
+	w.requireOperator()
+	w.changeEpisode(func(e *episodeState) { e.hasDiskFault, e.destroyedDiskCount = true, 1 })
+	w.runWhileOff(func() error { return os.Rename(spare.directory, diskPath) }, spare)
+	w.addReleases(spare)
+	w.operate(random, operation{arguments: []string{"up", "--timeout=20s"}, operator: operator})
+	w.sleep(drawFaultDuration(random))
+	repaired := w.addHost(random)
+	w.runWhileOff(func() error {
+		w.moveDamage(spare.directory, repaired.directory)
+		return cmp.Or(os.RemoveAll(repaired.directory), os.Rename(diskPath, repaired.directory), os.Remove(filepath.Dir(diskPath)))
+	}, repaired)
+	w.operate(random, operation{arguments: []string{"up", "--hosts", w.writeHostsFile(operator), "--timeout=60s"}, operator: operator})
+	w.restoreHealth()
+	w.changeEpisode(func(e *episodeState) { e.actionCount = 1 })
+	w.sleep(copyLossDelay)
+	w.removeHost(random, repaired)
+}
+
+// loseStateFile deletes the network.json of the first operator. 'up' or 'attach' rebuilds it.
+func (w *world) loseStateFile(random *rand.Rand) {
+	operator := w.operators[0]
+	w.requireOperator()
+	w.requireSuccess(operator.ChangeDisk(func() error { return os.Remove(filepath.Join(operator.directory, "network.json")) }))
+	if w.hostCount > 0 {
+		w.requireCommand(operator, w.formatAttachment(operator)...)
+	} else {
+		w.requireCommand(operator, "up")
+	}
+	w.runDown(random)
+}
+
+// useCopy runs destructive commands in a copy of a one-machine network, whose data may be linked. The original must not notice.
+func (w *world) useCopy(random *rand.Rand) {
+	if w.hostCount > 0 {
+		return
+	}
+	directory, running := w.local.Root+fmt.Sprint(restoredDirectoryPrefix, random.Uint32()), w.listRunningNodes()
+	w.local.ReadDisk(func() { w.requireSuccess(copyTree(w.local.directory, directory)) })
+	linked := drawElement(random, running...).config
+	if part := drawElement(random, "", "data", "data/history", "data/log"); part != "" {
+		path := filepath.Join(directory, "nodes", linked.Name, part)
+		w.requireSuccess(cmp.Or(os.RemoveAll(path), os.Symlink(filepath.Join(filepath.Dir(linked.DataDirectory), part), path)))
+	}
+	for range 3 {
+		arguments := drawElement(random, []string{"up", "--timeout=10s"}, []string{"down"}, []string{"fault", "wipe", "--all"}, []string{"up", "--adopt", linked.Name, "--timeout=10s"})
+		w.startCommand(w.local, append(arguments, "--dir", directory)...).wait()
+	}
+	w.startCommand(w.local, "down", "--delete", "--dir", directory).wait()
+	if w.sleep(3 * time.Second); slices.ContainsFunc(running, func(original *nodeProcess) bool { return original.GetState() != process.Running }) {
+		w.fail("command", "a command in a copy has stopped a node of the original")
+	}
+}
+
+// startByHand adds validators that no host manages. They may become a quorum, beside which a recovery must not start.
+func (w *world) startByHand(random *rand.Rand) {
+	template, owner := w.listRunningNodes()[0].config, w.addComputer(fmt.Sprint("manual", random.Uint32N(1000)))
+	var names []string
+	for index := range drawElement(random, 1, 1, 2, min(6, len(w.listRunningNodes())+2)) {
+		name := fmt.Sprint(owner.Name, "-", index)
+		directory := filepath.Join(owner.directory, "nodes", name)
+		config := nodeconfig.Config{
+			Name: name, Site: template.Site, GenesisHash: template.GenesisHash, CredentialFile: filepath.Join(w.operators[0].directory, "credential.pem"),
+			DataDirectory: filepath.Join(directory, "data"), GenesisDirectory: filepath.Join(owner.directory, "genesis"), ControlFile: filepath.Join(directory, "control.json"),
+			PeerAddress: fmt.Sprint(owner.GetIP(), ":", 9000+2*index), APIAddress: fmt.Sprint(owner.GetIP(), ":", 9001+2*index), BootstrapAddresses: []string{template.PeerAddress},
+		}
+		w.requireSuccess(statefile.WriteJSON(vfs.OS{}, filepath.Join(directory, "node.json"), config))
+		owner.Start(machine.Command{Arguments: []string{getBinaryPath(owner, readLocked(w, func() string { return w.goodRelease })), "node", "--config", filepath.Join(directory, "node.json")}})
+		names = append(names, name)
+	}
+	if !w.waitUntil(resumeTimeout, func() bool { return w.checkVoting(names, time.Time{}) == nil }) {
+		w.fail("resume", "the hand-started %v do not vote", names)
+	}
+	w.requireOperator()
+	w.continueEpisode()
+	for _, operator := range w.operators {
+		w.requireCommand(operator, "status")
+	}
+	switch random.IntN(4) {
+	case 0:
+		w.runRestart(random)
+	case 1:
+		w.runDown(random)
+	case 2:
+		w.runNeedlessRecovery(random)
+	default:
+		for _, running := range owner.ListProcesses() {
+			running.Signal(syscall.SIGSTOP)
+		}
+		w.runNeedlessRecovery(random)
+		for _, running := range owner.ListProcesses() {
+			running.Signal(syscall.SIGCONT)
+		}
+	}
+	w.restoreHealth()
+	w.changeEpisode(func(e *episodeState) { e.actionCount, e.hasDiskFault, e.hasCrashedAgent = 1, false, false })
+	w.requireCommand(w.operators[0], append([]string{"drain"}, names...)...)
+	if !w.waitUntil(settleTimeout, func() bool { return len(owner.ListProcesses()) == 0 }) {
+		w.fail("command", "the drained nodes of %s still run", owner.Name)
+	}
+}
