@@ -216,3 +216,18 @@ func ListAcceptedHeights(statuses []inventory.NodeStatus) map[string]uint64 {
 	}
 	return heights
 }
+
+// ApplySteps calls ApplyAction once for each action of steps, with the other fields of template. It returns the steps that have succeeded.
+func (e *Executor) ApplySteps(ctx context.Context, steps plan.Steps, template host.ActionRequest) (succeeded plan.Steps, err error) {
+	for _, action := range slices.Compact(slices.Sorted(slices.Values(collections.Map(steps, func(step plan.Step) host.Action { return step.Action })))) {
+		if action == "" {
+			continue
+		}
+		template.Action, template.Names = action, steps.ListNames(action)
+		names, actionErr := e.ApplyAction(ctx, template)
+		hasSucceeded := collections.BuildSet(names)
+		succeeded = append(succeeded, collections.Filter(steps, func(step plan.Step) bool { return step.Action == action && hasSucceeded[step.Name] })...)
+		err = errors.Join(err, actionErr)
+	}
+	return succeeded, err
+}

@@ -109,7 +109,7 @@ func removeArchives(ctx context.Context, network *apply.Executor, names []string
 	return remaining, err
 }
 
-// applyArchiveSettings completes the promotions that a drain has deferred, and applies DisableArchives to
+// applyArchiveSettings completes the promotions that a drain has deferred, and applies plan.DecideDisabledArchives to
 // a network that was created without archive nodes.
 func applyArchiveSettings(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus) {
 	stored, err := network.ReadState()
@@ -123,7 +123,7 @@ func applyArchiveSettings(ctx context.Context, network *apply.Executor, statuses
 		})
 	}
 	if err == nil && stored.Settings.ArchiveCount == 0 {
-		err = changeArchiveSet(ctx, network, plan.DisableArchives)
+		err = changeArchiveSet(ctx, network, plan.DecideDisabledArchives)
 	}
 	if err != nil {
 		network.ReportProgress("update the archive set: %v", err)
@@ -143,7 +143,7 @@ func DisableArchives(ctx context.Context, network *apply.Executor) error {
 		} else if current.MayHaveArchive() {
 			return nil, errors.New("the network has an archive node, or a silent host may have one; see 'snownet status'")
 		}
-		return plan.PlanConfirmedDisabledArchives(current)
+		return plan.DecideConfirmedDisabledArchives(current)
 	})
 }
 

@@ -103,7 +103,7 @@ func TestDiscardedHeightsBlockNoDrainOfASilentNode(t *testing.T) {
 func TestArchivesAreDisabledOnlyIfEveryRoleIsKnown(t *testing.T) {
 	node := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}}
 	node.SetDetail(&client.Status{Health: client.HealthServing, ArchiveSet: new(client.ArchiveSet)})
-	changes, err := plan.DisableArchives(inventory.Inventory{Nodes: []inventory.NodeStatus{node}})
+	changes, err := plan.DecideDisabledArchives(inventory.Inventory{Nodes: []inventory.NodeStatus{node}})
 	require.NoError(t, err)
 	require.Equal(t, []client.ArchiveChange{{Kind: client.DisableArchives}}, changes)
 	witness := inventory.NodeStatus{Node: inventory.Node{Name: "n1", State: inventory.Active}}
@@ -114,7 +114,7 @@ func TestArchivesAreDisabledOnlyIfEveryRoleIsKnown(t *testing.T) {
 		"a silent hand-started node": {Nodes: []inventory.NodeStatus{node, {Node: inventory.Node{Name: "extra", State: inventory.Active, Unmanaged: true}}}},
 		"a stopped archive node":     {Nodes: []inventory.NodeStatus{node, {Node: inventory.Node{Name: "n1", State: inventory.Active, Archive: true}}}},
 	} {
-		changes, _ = plan.DisableArchives(current)
+		changes, _ = plan.DecideDisabledArchives(current)
 		require.Empty(t, changes, name)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock"
@@ -85,17 +86,16 @@ func Down(ctx context.Context, network *apply.Executor, options DownOptions) ([]
 	if options.Delete {
 		return running, deleteNetwork(ctx, network, options.Force)
 	}
-	// Stopped nodes are included, so that no agent starts one that has crashed.
 	present := collections.Filter(statuses, inventory.NodeStatus.IsPresent)
+	steps := plan.DecideShutdown(statuses)
 	var heights map[string]uint64
 	if slices.ContainsFunc(present, func(status inventory.NodeStatus) bool { return len(status.Cuts) > 0 }) {
 		probed, _ := network.CollectStatuses(ctx, nil, observe.ReportLimits) // After an error, an audit lacks this evidence of a stall.
 		heights = apply.ListAcceptedHeights(probed)
 	}
-	_, stopErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(present)})
+	_, stopErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: steps.ListNames(host.Stop)})
 	stopErr = errors.Join(stopErr, stopCopies(ctx, network, observed.UnlistedCopies))
-	partitioned := collections.Filter(present, inventory.NodeStatus.HasNetworkFault)
-	_, healErr := network.CallHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: inventory.ListNames(partitioned)}, heights)
+	_, healErr := network.CallHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: steps.ListNames(host.Heal)}, heights)
 	return running, cmp.Or(errors.Join(stopErr, healErr), checkNoNodeIsMissed(network, observed.Inventory))
 }
 

@@ -68,11 +68,7 @@ func waitForCopies(ctx context.Context, network *apply.Executor, leavers []strin
 		if len(leavers) > 1 && errors.Is(err, inventory.ErrHistory) && plan.FindFirstLeaver(observed.Inventory, leavers) != "" {
 			return nil, errNeedsStages
 		}
-		// A stopped node neither says which blocks it has nor serves them.
-		stopped := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
-			return status.Health == inventory.HealthStopped && status.Reserved == "" && !plan.IsUncontrolled(status)
-		})
-		if _, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Start, Names: inventory.ListNames(stopped)}); err != nil {
+		if _, err := network.ApplySteps(ctx, plan.DecideHolderStarts(statuses), host.ActionRequest{}); err != nil {
 			return nil, fmt.Errorf("start the nodes whose blocks must be copied: %w", err)
 		}
 		return observed.Filter(func(status inventory.NodeStatus) bool {

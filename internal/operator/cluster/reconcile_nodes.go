@@ -215,10 +215,7 @@ func adoptDisks(ctx context.Context, network *apply.Executor, names []string) er
 			return plan.NewOptionError("--adopt names %q, which is no node of this network's hosts", name)
 		}
 	}
-	unavailable := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
-		return status.PID == 0 && !status.RecordMissing && !status.Disk.IsAvailable()
-	})
-	adopted, err := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Adopt, Names: inventory.ListNames(unavailable)})
+	adopted, err := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Adopt, Names: plan.DecideAdoptions(statuses).ListNames(host.Adopt)})
 	if len(adopted) > 0 {
 		network.ReportProgress("adopting the data directories of %s, with new keys", inventory.FormatNames(adopted))
 	}

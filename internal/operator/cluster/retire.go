@@ -183,12 +183,7 @@ func uninstallHosts(ctx context.Context, network *apply.Executor, group observe.
 			return err
 		}
 		_, failures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
-			drained := current.Filter(func(status inventory.NodeStatus) bool {
-				// A superseded copy needs no drain, because its node runs on another host. A full disk may have no record of a drain.
-				return status.Host == address && (status.State == inventory.Drained || status.MissedDrain) || status.Host != address && status.PID != 0 && status.IsServing()
-			})
-			conditions := host.UninstallConditions{DrainedNames: inventory.ListNames(drained), Copies: copies}
-			err := target.UninstallDrained(ctx, conditions)
+			err := target.UninstallDrained(ctx, plan.BuildUninstallConditions(address, current, copies))
 			if errors.Is(err, host.ErrUndeletable) {
 				network.ReportProgress("the network's files remain on host %s: %v. Delete them before its agent runs on a writable disk, or it starts those nodes again", address, err)
 				err = nil

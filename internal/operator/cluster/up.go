@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -22,10 +21,6 @@ import (
 const (
 	// stragglerTimeout is how long Up waits for the remaining nodes once UpOptions.MinReady serve.
 	stragglerTimeout = 3 * time.Second
-	// maxStartAttempts bounds the calls that Up makes to start one node.
-	maxStartAttempts = 2
-	// isolationTimeout is how long Up lets a running node look for its peers.
-	isolationTimeout = 5 * time.Second
 )
 
 // Up creates the network if there is none, starts or resumes all its nodes, and returns when
@@ -74,13 +69,11 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 			return nil, err
 		}
 	}
-	starter := nodeStarter{network: network, release: options.ToRelease, attemptCounts: map[string]int{}, creationFailures: creationFailures, isStarted: map[string]bool{}, wasRunning: map[string]bool{}, isolatedSince: map[string]time.Time{}}
+	starter := nodeStarter{network: network, release: options.ToRelease, creationFailures: creationFailures}
 	for _, advice := range observe.DescribeSilentHosts(observe.BuildReport(statuses)) {
 		network.ReportProgress("%s", advice)
 	}
-	if _, err := starter.startNodes(ctx, statuses); err != nil {
-		return nil, err
-	}
+	starter.startNodes(ctx, statuses)
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
@@ -144,10 +137,7 @@ func stopOtherReleases(ctx context.Context, network *apply.Executor, release str
 			return nil, err
 		}
 	}
-	running := current.Filter(func(status inventory.NodeStatus) bool {
-		return status.IsPresent() && status.PID != 0 && status.Release != release
-	})
-	if _, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Stop, Names: inventory.ListNames(running)}); err != nil {
+	if _, err := network.ApplySteps(ctx, plan.DecideReleaseStops(release, current.Nodes), host.ActionRequest{}); err != nil {
 		return nil, err
 	}
 	if err := MigrateNodes(ctx, network, release); err != nil {
@@ -161,92 +151,45 @@ type nodeStarter struct {
 	network *apply.Executor
 	// release, if set, replaces each node's own.
 	release string
-	// attemptCounts is maxStartAttempts for a node that has been seen running, or has been started.
-	attemptCounts map[string]int
 	// creationFailures holds the error of each host that could not create its lost nodes again.
 	creationFailures map[string]error
-	// isStarted holds the nodes that this call has started, and so given the present bootstrap addresses.
-	isStarted map[string]bool
-	// wasRunning holds the nodes that this call has found running, and has not started since.
-	wasRunning map[string]bool
-	// isolatedSince holds the time since which each other node has heard none of its running peers.
-	isolatedSince map[string]time.Time
+	history          plan.StartHistory
 }
 
-// startNodes starts or resumes the nodes that need it and have attempts left, and reports whether there were any.
-func (s nodeStarter) startNodes(ctx context.Context, statuses []inventory.NodeStatus) (attempted bool, err error) {
-	namesByAction := map[host.Action][]string{}
-	for _, status := range statuses {
-		if !s.isStarted[status.Name] && s.wasRunning[status.Name] && status.PID == 0 && status.StopCause == inventory.ProcessGone {
-			// The node may have been about to exit for a stop whose command was interrupted.
-			s.attemptCounts[status.Name], s.wasRunning[status.Name] = 0, false
-		}
-		switch {
-		case s.attemptCounts[status.Name] >= maxStartAttempts || status.Reserved != "" || plan.IsUncontrolled(status):
-		case status.Paused:
-			namesByAction[host.Resume] = append(namesByAction[host.Resume], status.Name)
-		case status.MissedDrain && status.PID == 0:
-			// If it is a member again, the quorum may need it until it has left.
-			namesByAction[host.Drain] = append(namesByAction[host.Drain], status.Name)
-		case plan.ClassifyMember(plan.ClassifyStart)(status) == plan.Applicable:
-			namesByAction[host.Start] = append(namesByAction[host.Start], status.Name)
-		case status.PID != 0 && status.Detail != nil && status.Health != client.HealthDraining:
-			// Any other process may be exiting for a stop whose command was interrupted.
-			s.attemptCounts[status.Name], s.wasRunning[status.Name] = maxStartAttempts, true
-		}
-	}
-	if stopped := namesByAction[host.Start]; len(stopped) > 0 {
+// startNodes applies plan.DecideStarts, and reports whether that had an action. It only reports a failure.
+func (s *nodeStarter) startNodes(ctx context.Context, statuses []inventory.NodeStatus) (isAttempted bool) {
+	steps, history := plan.DecideStarts(s.history, statuses)
+	if stopped := steps.ListNames(host.Start); len(stopped) > 0 {
 		s.network.ReportProgress("starting %s", inventory.FormatNodeCount(len(stopped)))
 	}
-	for _, action := range []host.Action{host.Resume, host.Start, host.Drain} {
-		succeeded, err := s.network.ApplyAction(ctx, host.ActionRequest{Action: action, Names: namesByAction[action], Release: s.release})
-		if err != nil {
-			s.network.ReportProgress("%v", err)
-		}
-		for _, name := range namesByAction[action] {
-			s.attemptCounts[name]++
-		}
-		for _, name := range succeeded {
-			s.attemptCounts[name], s.isStarted[name] = maxStartAttempts, action != host.Resume
-		}
+	succeeded, err := s.network.ApplySteps(ctx, steps, host.ActionRequest{Release: s.release})
+	if err != nil {
+		s.network.ReportProgress("%v", err)
 	}
-	return len(namesByAction) > 0, nil
+	s.history = history.RecordSuccesses(succeeded)
+	return !steps.IsEmpty()
 }
 
-// restartIsolatedNodes restarts, once, each node that was already running and hears no peer although
-// no fault explains that. All the addresses that it knows may be outdated.
-func (s nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []inventory.NodeStatus) {
-	answeringCount := len(collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.Detail != nil && !plan.HasFailed(status) }))
-	expectsPeers := answeringCount > 1 && !slices.ContainsFunc(statuses, inventory.NodeStatus.HasNetworkFault)
-	var names []string
-	for _, status := range statuses {
-		isIsolated := status.Detail != nil && status.Detail.LiveCount <= 1 && status.Detail.RosterSize > 1 && !status.IsServing() && !plan.HasFailed(status)
-		switch since, wasIsolated := s.isolatedSince[status.Name]; {
-		case !expectsPeers || !isIsolated || s.isStarted[status.Name] || status.Reserved != "":
-			delete(s.isolatedSince, status.Name)
-		case !wasIsolated:
-			s.isolatedSince[status.Name] = time.Now()
-		case time.Since(since) >= isolationTimeout:
-			names, s.isStarted[status.Name] = append(names, status.Name), true
-		}
-	}
-	if len(names) == 0 {
+func (s *nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []inventory.NodeStatus) {
+	var steps plan.Steps
+	if steps, s.history = plan.DecideIsolatedRestarts(s.history, statuses, time.Now()); steps.IsEmpty() {
 		return
 	}
+	names := steps.ListNames(host.Start)
 	s.network.ReportProgress("restarting %s with the present addresses, because they hear no peer", inventory.FormatNames(names))
 	if _, err := s.network.RestartNodes(ctx, host.ActionRequest{Names: names}, nil); err != nil {
 		s.network.ReportProgress("%v", err)
 	}
 }
 
-func (s nodeStarter) explainLostFiles(status inventory.NodeStatus) inventory.NodeStatus {
+func (s *nodeStarter) explainLostFiles(status inventory.NodeStatus) inventory.NodeStatus {
 	if err := s.creationFailures[status.Host]; err != nil && plan.NeedsRecreation(status) {
 		status.Reason = "its files are gone, and the host cannot create it again: " + err.Error()
 	}
 	return status
 }
 
-func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []inventory.NodeStatus, err error) {
+func (s *nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64) (latest []inventory.NodeStatus, err error) {
 	var enoughSince time.Time
 	_, hasDeadline := ctx.Deadline()
 	hostsAnsweredAt := time.Now()
@@ -260,8 +203,8 @@ func (s nodeStarter) waitUntilEnoughServe(ctx context.Context, minReady float64)
 			hasServed[status.Name] = status.IsServing() || status.Reserved != "" && (hasServed[status.Name] || status.Owned)
 			return !hasServed[status.Name]
 		})
-		if attempted, err := s.startNodes(ctx, collections.Filter(statuses, inventory.NodeStatus.IsPresent)); attempted || err != nil {
-			return awaited, err
+		if s.startNodes(ctx, collections.Filter(statuses, inventory.NodeStatus.IsPresent)) {
+			return awaited, nil
 		}
 		allowedCount := len(active) - int(math.Ceil(minReady*float64(len(active))-1e-9))
 		if failed := collections.Filter(awaited, plan.HasFailed); len(failed) > allowedCount {

@@ -10,19 +10,19 @@ import (
 	"rowena.example/snownet/internal/storage/retention"
 )
 
-// DisableArchives is PlanConfirmedDisabledArchives if the chain proves that no archive node is unknown.
+// DecideDisabledArchives is DecideConfirmedDisabledArchives if the chain proves that no archive node is unknown.
 // A migrated chain does not: release 1 stores no name of an evicted one, and later releases may have forgotten it.
-func DisableArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
+func DecideDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
 	if set := current.GetArchiveSet(); set.IsMigrated && !set.IsDisabled && !current.MayHaveArchive() {
 		return nil, errors.New("an evicted node that was started by hand under an earlier release may be an archive, so three nodes keep each block. " +
 			"Start that node or, if there is none, run 'snownet disable-archives'")
 	}
-	return PlanConfirmedDisabledArchives(current)
+	return DecideConfirmedDisabledArchives(current)
 }
 
-// PlanConfirmedDisabledArchives disables the archives, unless one has been added. It then discards the heights below
+// DecideConfirmedDisabledArchives disables the archives, unless one has been added. It then discards the heights below
 // the oldest stored block, which a generated or migrated network lacks from its start.
-func PlanConfirmedDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
+func DecideConfirmedDisabledArchives(current inventory.Inventory) ([]client.ArchiveChange, error) {
 	_, isKnown := current.FindArchiveSetSource()
 	hasUnknownRoles := len(current.SilentHosts) > 0 || slices.ContainsFunc(current.Nodes, func(status inventory.NodeStatus) bool { return status.Unmanaged && status.Detail == nil })
 	switch set := current.GetArchiveSet(); {

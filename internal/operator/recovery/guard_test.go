@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -191,4 +192,23 @@ func TestRepeatedNodeNameKeepsItsCurrentInstance(t *testing.T) {
 	guard.Nodes[2].Disk.Reason, guard.Nodes[2].ReplacedInstances = label.Available, []chain.InstanceID{{2}}
 	require.NoError(t, guard.resolveDestroyed([]string{"n2"}))
 	require.Empty(t, guard.destroyedNodes)
+}
+
+// Every situation of up to six nodes is tried.
+func TestNoEpochStartsBesideMembersThatMayBeAQuorum(t *testing.T) {
+	for situations, permittedCount := []string{"i"}, 0; len(situations) > 0; situations = situations[1:] {
+		letters := situations[0]
+		guard, plan := buildSituation(letters)
+		if guard.checkPlan(plan) == nil {
+			permittedCount++
+			require.NotContains(t, letters, "s", "a node still serves")
+			require.False(t, guard.IsQuorum(strings.Count(letters, "u"), len(plan.rosters[0])), letters)
+		}
+		for _, letter := range "iwusj" {
+			if len(letters) < 6 {
+				situations = append(situations, letters+string(letter))
+			}
+		}
+		require.Positive(t, permittedCount)
+	}
 }
