@@ -19,6 +19,10 @@ const (
 	// bucketCount keeps a digest at 512 bytes, and a bucket of a full book under 256 records.
 	bucketCount = 128
 
+	// In a rolling restart, buckets of equal size differ in the records that were replaced within replacementLifetime.
+	// A reply then has only those, or with a chance of one in wholeBucketDivisor the whole bucket.
+	replacementLifetime, wholeBucketDivisor = 2 * time.Second, 32
+
 	// A silent peer is first left out of gossip, then out of ListPeers, and is deleted once nothing
 	// has been sent to it either. So the two sides of a long partition keep each other's addresses.
 	gossipExpiry = 5 * time.Minute
@@ -44,6 +48,8 @@ type entry struct {
 	// record is nil for a peer known only as the source of a datagram.
 	record          *record
 	heardAt, usedAt time.Duration
+	// replacedAt is when a later version last replaced the record, or 0.
+	replacedAt time.Duration
 	// fingerprint is nonzero while the record is in a bucket.
 	fingerprint uint32
 	// index is the position in addressBook.entries.
@@ -130,6 +136,9 @@ func (b *addressBook) mergeRecord(now time.Duration, received agedRecord) *entry
 	}
 	target := b.getOrCreateEntry(now, received.ID)
 	if target.record == nil || received.Version > target.record.Version {
+		if target.record != nil {
+			target.replacedAt = now
+		}
 		b.setRecord(target, received.record)
 	}
 	if received.age >= absentAgeOffset {
@@ -279,9 +288,11 @@ func (b *addressBook) listRecords(now time.Duration) []agedRecord {
 
 // findMissing returns at most limit entries that the holder of remote may lack. It starts at a
 // random bucket, so that repeated calls cover all of them.
-func (b *addressBook) findMissing(remote *digest, limit int) []*entry {
+func (b *addressBook) findMissing(now time.Duration, remote *digest, limit int) []*entry {
 	var missing []*entry
 	start := b.random.IntN(bucketCount)
+	isRecent := func(e *entry) bool { return e.replacedAt > 0 && now-e.replacedAt < replacementLifetime }
+	isReplacing := slices.ContainsFunc(b.entries, isRecent)
 	for offset := 0; offset < bucketCount && len(missing) < limit; offset++ {
 		bucket := (start + offset) % bucketCount
 		difference := b.digest[bucket] - remote[bucket]
@@ -292,6 +303,8 @@ func (b *addressBook) findMissing(remote *digest, limit int) []*entry {
 		candidates := b.buckets[bucket]
 		if index := slices.IndexFunc(candidates, func(e *entry) bool { return e.fingerprint == difference }); index >= 0 {
 			candidates = candidates[index : index+1]
+		} else if uint8(difference) == 0 && isReplacing && b.random.IntN(wholeBucketDivisor) != 0 {
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(e *entry) bool { return !isRecent(e) })
 		}
 		missing = append(missing, candidates...)
 	}

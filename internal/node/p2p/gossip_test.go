@@ -165,10 +165,14 @@ func (s *gossipSimulation) moveNode(index int) {
 // restartPollCount is 800 datagrams a second, as a validator receives.
 const restartPollCount = 20
 
-// restartAll restarts every node at its address, with a peer file and a new version, and with polls.
 func (s *gossipSimulation) restartAll() {
 	s.inFlight = nil
-	for _, node := range s.nodes {
+	s.restartNodes(s.nodes)
+}
+
+// restartNodes restarts each of nodes at its address, with a peer file and a new version, and with polls.
+func (s *gossipSimulation) restartNodes(nodes []*simulatedNode) {
+	for _, node := range nodes {
 		self, previous := *node.book.self.record, node.gossiper
 		self.Version++
 		node.gossiper, node.startedAt = newGossiper(newAddressBook(self, s.random)), s.now
@@ -225,6 +229,22 @@ func TestOutdatedRecordsOfThePeerFileStayOutOfGossip(t *testing.T) {
 		}
 	}
 	s.runUntilConverged()
+}
+
+func TestReplyToAPeerThatLacksReplacementsOmitsTheOtherRecords(t *testing.T) {
+	const recordCount, replacedCount = 2000, 200
+	random := rand.New(rand.NewPCG(1, 2))
+	current, outdated := newAddressBook(newTestRecord(1, "n1", 1000, 1), random), newAddressBook(newTestRecord(1, "n1", 1000, 1), random)
+	for id := 2; id <= recordCount; id++ {
+		received := agedRecord{record: newTestRecord(chain.ValidatorID(id), fmt.Sprint("n", id), 1000, id)}
+		outdated.mergeRecord(time.Second, received)
+		if current.mergeRecord(time.Second, received); id <= 1+replacedCount {
+			received.Version++
+			current.mergeRecord(time.Second, received)
+		}
+	}
+	require.InDelta(t, 1.5*replacedCount, len(current.findMissing(time.Second, &outdated.digest, recordCount)), replacedCount/2)
+	require.Len(t, current.findMissing(time.Second+replacementLifetime, &outdated.digest, recordCount), recordCount, "old differences are repaired in full")
 }
 
 func TestEveryPeerOfASmallNetworkGetsAClockSample(t *testing.T) {
