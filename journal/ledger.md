@@ -1,6 +1,6 @@
 # Ledger
 
-These are the rules of version 1. [nonce-window](nonce-window.md) replaced the caps and the tree of gaps.
+These are the rules of version 1. [nonce-window](nonce-window.md) replaced the caps and the tree of gaps, and [paged-state](paged-state.md) the copy-on-write pages.
 
 ## Problem
 

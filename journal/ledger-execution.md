@@ -1,0 +1,38 @@
+# Executing a transfer near the memory's limit
+
+**Problem.** Every validator executes every transfer on its main path, and four share a core. At 50,000 transfers/s, 0.5 µs is a tenth of that core.
+The roofline is three cache misses, or 0.3 µs if they are taken one after another: the sender, the receiver, and their write at the commit. Misses that overlap cost less.
+
+`go test ./internal/payments/ledger -run - -bench Pipeline -cpu 1 -benchtime 1x` executes blocks of 3,000 on two undecided ancestors, in four ledgers that take turns.
+The first benchmark had none of that, and its ordered nonces showed 0.1 µs. But clients send to all validators, so a busy account's nonces arrive out of order.
+
+Each row adds one change. The figures are ns for a transfer, in one run each on a shared Intel Xeon with 1,000,000 accounts:
+
+| | Zipf, in order | Zipf, up to 2 blocks late | Zipf, up to 60 blocks late | Uniform | Bytes allocated, Zipf |
+| --- | --- | --- | --- | --- | --- |
+| Before | | 542 | | 460 | 157 |
+| A flat array, accounts loaded in one pass, nonces in words, reused buffers | 105 | 212 | 781 | 177 | 17 |
+| A cache of recent nonces as bits | 103 | 153 | 252 | 181 | 3 |
+
+With 30,000,000 accounts, the first change took Zipf from 865 to 248, and uniform senders from 992 to 188. Its four parts were not timed separately.
+
+## What each change removes
+
+- **Look-ups.** A transfer probed the overlay's table about eight times, and its ancestors' for each new account. Now one loop gives each account its position, one loads them all so that
+  the misses overlap, and one for each ancestor overwrites them. The rule's calls use those positions.
+- **The page table** of the copy-on-write array was a second miss. The [undo log](paged-state.md) made it unnecessary, and the array asks for huge pages.
+- **The tree of gaps** was searched twice for each late nonce. An overlay now loads the state of 64 nonces at once.
+- **Rewriting that tree** was half of a backlog's cost, since nearly each transfer unpacked and packed a chunk of 32 ranges. On 600 validators it made an overload feed itself.
+  Most gaps close within seconds, so the ledger keeps recent nonces as bits, and forgets an account's when its last gap closes. Only what stays open reaches the tree: at a limit of the cache, or in a snapshot's copy.
+
+## What failed, or was not built
+
+- My first change made `Overlay` larger, and a closure let each read-only view of it escape to the heap. That was 3% of a machine in an overload. A test now counts those allocations.
+- Copying an account's whole bitmap into each overlay would avoid the walk over its ancestors. But a descendant would put back what the ledger has written to the tree meanwhile, so the cache could never shrink.
+- A dense bitmap for each account needs a rule against a client that skips 2^60 nonces. Sorted words need none.
+- The counts of gaps were a tree over all accounts, of up to 9 bytes an account. They are now a map, and version 1's search for the largest builds its index on first use.
+
+## How it is checked
+
+The model tests run with undecided ancestors, across words and at each limit of the cache. Once, the old and the new ledger also executed the same random chains, with equal outcomes, effects and
+encodings: 40,000 after the first change, and 4,000 with tiny limits after the second.
