@@ -194,19 +194,16 @@ func (s *Store) SetSchedule(parameters chain.Parameters) {
 	s.History.RequestMaintenance() // The retention may be lower than at the last start.
 }
 
-// SaveSnapshot durably stores an encoded state, whose Manifest comes from NewManifest, and prunes
-// the log up to it. A restart replays nothing at or below the snapshot, so append those blocks to
-// the History first; SaveSnapshot syncs them.
+// SaveSnapshot is WriteSnapshot for an encoded state in memory, whose Manifest comes from NewManifest.
 func (s *Store) SaveSnapshot(manifest snapshot.Manifest, data []byte) error {
-	if manifest.Size != int64(len(data)) || manifest.Size > snapshot.MaxBytes {
-		return fmt.Errorf("snapshot of %d bytes must match its manifest's %d and not exceed %d", len(data), manifest.Size, int64(snapshot.MaxBytes))
-	}
-	return s.installSnapshot(manifest, func(path string) error {
-		return vfs.WriteAtomically(s.options.Files, path, manifest.EncodeFrame(), data)
-	})
+	return s.WriteSnapshot(snapshot.Encoder{Height: manifest.Height, BlockID: manifest.BlockID, Size: manifest.Size, Write: func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}})
 }
 
-// WriteSnapshot is SaveSnapshot for a state that is encoded while it is written.
+// WriteSnapshot durably stores a state, and prunes the log up to it. A restart replays nothing at or
+// below the snapshot, so append those blocks to the History first; WriteSnapshot syncs them.
 func (s *Store) WriteSnapshot(encoder snapshot.Encoder) error {
 	err := s.Snapshots.WriteSnapshot(encoder, s.installSnapshot)
 	s.Log.RecordFailure(err)
