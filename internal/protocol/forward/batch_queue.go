@@ -41,6 +41,8 @@ type queuedBatch struct {
 	chain.Batch
 	// bornAt is that of its youngest transfer.
 	bornAt, addedAt time.Duration
+	// mayWait says that the batch came without enough verdicts above the budget, and was promised for no block.
+	mayWait bool
 }
 
 // batchList is a FIFO of batches.
@@ -77,6 +79,7 @@ type includedBatches struct {
 type batchQueue struct {
 	unverified, ready [classCount]batchList
 	verifying         batchList
+	regathering       []regatheredBatch
 	included          []includedBatches
 	// limits follow the size of the last selection.
 	limits [classCount]int
@@ -94,13 +97,13 @@ func (q *batchQueue) countReady() int {
 
 // getRoom returns how many more transfers of class the proposer asks for. It may be negative.
 func (q *batchQueue) getRoom(class ageClass) int {
-	return max(q.limits[class], minRoom) - q.unverified[class].transferCount - q.ready[class].transferCount
+	return max(q.limits[class], minRoom) - q.unverified[class].transferCount - q.ready[class].transferCount - q.countRegathering()
 }
 
 // admitBatch queues a collector's batch, or refuses all of it.
 func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) message.Ack {
 	q, age, ack := &f.batches, slices.Min(batch.Ages), f.newAck(batch)
-	class, queued := getAgeClass(age), &queuedBatch{chain.Batch{Transfers: batch.Transfers, Verdicts: batch.Verdicts}, f.step.Now - age, f.step.Now}
+	class, queued := getAgeClass(age), &queuedBatch{chain.Batch{Transfers: batch.Transfers, Verdicts: batch.Verdicts}, f.step.Now - age, f.step.Now, false}
 	switch {
 	case q.getRoom(class)+maxExcess < len(batch.Transfers):
 		for index := range batch.Transfers {
@@ -109,6 +112,9 @@ func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) messag
 	case isVerified:
 		q.ready[class].push(queued)
 	default:
+		if queued.mayWait = lacksVerdicts(queued.Batch) && f.verifier.NoteBatch(len(batch.Transfers)); queued.mayWait {
+			ack.NextHeight = 0
+		}
 		q.unverified[class].push(queued)
 	}
 	return ack
@@ -127,6 +133,7 @@ func (f *Forwarder) AddVerdicts(issued []chain.Verdict) {
 // an invalid signature loses that transfer, and its verdicts.
 func (f *Forwarder) confirmBatches(invalidIndexes []int) {
 	q, offset := &f.batches, 0
+	var lacking []*queuedBatch
 	for _, batch := range q.verifying.batches {
 		first, _ := slices.BinarySearch(invalidIndexes, offset)
 		end, _ := slices.BinarySearch(invalidIndexes, offset+len(batch.Transfers))
@@ -135,11 +142,16 @@ func (f *Forwarder) confirmBatches(invalidIndexes []int) {
 		for _, index := range slices.Backward(invalidIndexes[first:end]) {
 			batch.Batch = chain.Batch{Transfers: slices.Delete(batch.Transfers, index-batchOffset, index-batchOffset+1)}
 		}
-		if len(batch.Transfers) > 0 {
+		switch {
+		case len(batch.Transfers) == 0:
+		case batch.mayWait && lacksVerdicts(batch.Batch):
+			lacking = append(lacking, batch)
+		default:
 			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch)
 		}
 	}
 	q.verifying = batchList{}
+	f.regatherVerdicts(lacking)
 }
 
 // refreshBatches makes exactly those verified batches ready of which a child of parent could hold a transfer.
@@ -189,6 +201,7 @@ func (q *batchQueue) commitBatches(accepted *consensus.Node) {
 
 // followOwnRole drops the batches of a node that has long been no proposer. Their collectors have sent them to its successor.
 func (f *Forwarder) followOwnRole() {
+	f.releaseRegathered()
 	switch q := &f.batches; {
 	case f.isProposer():
 		q.proposedAt = f.step.Now

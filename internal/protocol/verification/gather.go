@@ -85,14 +85,25 @@ type Gathering struct {
 	needs     []*need
 }
 
-// Gather begins to gather verdicts on transfers, which this process must have verified itself. It keeps transfers.
+// NoteBatch counts a batch that is on its way into a block, and reports whether verdicts should and can be had on it.
+func (v *Verifier) NoteBatch(transferCount int) (needsVerdicts bool) {
+	if v.authority == nil || transferCount == 0 {
+		return false
+	}
+	v.batchRate.addTransfers(v.step, float64(transferCount))
+	return v.IsOverBudget() && len(v.listGroups()) > 0
+}
+
+// Gather is NoteBatch, followed by StartGathering if the batch needs verdicts.
 func (v *Verifier) Gather(transfers []chain.Transfer) *Gathering {
-	if v.authority == nil || len(transfers) == 0 {
+	if !v.NoteBatch(len(transfers)) {
 		return nil
 	}
-	if v.batchRate.addTransfers(v.step, float64(len(transfers))); !v.IsOverBudget() {
-		return nil
-	}
+	return v.StartGathering(transfers)
+}
+
+// StartGathering keeps transfers, which this process must have verified itself. NoteBatch must have asked for verdicts on them.
+func (v *Verifier) StartGathering(transfers []chain.Transfer) *Gathering {
 	now, timing := v.step.Now, &v.step.Timing
 	maps.DeleteFunc(v.gatherer.requests, func(_ uint64, sent *request) bool { return now > sent.sentAt+2*timing.MaxVerdictWait })
 	g := &Gathering{verifier: v, transfers: transfers}
@@ -186,7 +197,8 @@ func (v *Verifier) chooseVerifier(n *need) (chosen candidate, isFound bool) {
 
 func (g *Gathering) sendRequest(n *need, to candidate) {
 	v, stamp := g.verifier, g.verifier.step.NewStamp()
-	timeout := v.peers.GetAckTimeout(to.isLocal) + *v.gatherer.getDelay(to.isLocal)
+	usualDelay := *v.gatherer.getDelay(to.isLocal)
+	timeout := v.peers.GetAckTimeout(to.isLocal) + 2*usualDelay
 	sent := &request{candidate: to, need: n, sentAt: v.step.Now, deadline: v.step.Now + timeout, isOpen: true}
 	n.requests, v.gatherer.requests[stamp] = append(n.requests, sent), sent
 	v.step.SendLargePacket(to.id, message.KindVerdictRequest, message.VerdictRequest{Stamp: stamp, Build: n.build, Transfers: g.transfers}.AppendEncoded)
