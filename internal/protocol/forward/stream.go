@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/proposer"
 )
 
@@ -74,9 +75,17 @@ func (f *Forwarder) prepareStreams() {
 	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 {
 		f.probeStreams(roles.Proposers)
 	}
+	// Until a stream to its successor is open, the pool of a failed proposer would trickle in datagrams, without verdicts.
+	if f.verifier.IsOverBudget() && f.pool.Len() > 0 {
+		f.probeStreams(listStandby(roles))
+	}
 	if isLoaded && next != nil && (f.pool.Len() > 0 || slices.ContainsFunc(next.Collectors, f.peers.IsSelf)) {
 		f.probeStreams(next.Proposers)
 	}
+}
+
+func listStandby(roles *proposer.Roles) []roster.Slot {
+	return roles.Backups[:min(len(roles.Backups), peers.StandbyCount)]
 }
 
 func (f *Forwarder) probeStreams(slots []roster.Slot) {
@@ -92,10 +101,11 @@ func (f *Forwarder) probeStreams(slots []roster.Slot) {
 	}
 }
 
-// dropStreams forgets the streams to peers that are no proposer of this term or the next, since those may be closed.
+// dropStreams forgets the streams to peers that are no proposer of this term or the next, and no standby, since those may be closed.
 func (f *Forwarder) dropStreams(next *proposer.Roles) {
 	f.streams = slices.DeleteFunc(f.streams, func(s *stream) bool {
-		isNext := next != nil && slices.ContainsFunc(next.Proposers, func(slot roster.Slot) bool { return f.peers.GetID(slot) == s.peer })
+		isPeer := func(slot roster.Slot) bool { return f.peers.GetID(slot) == s.peer }
+		isNext := next != nil && slices.ContainsFunc(next.Proposers, isPeer) || slices.ContainsFunc(listStandby(f.peers.GetRoles()), isPeer)
 		return !isNext && !slices.Contains(f.proposers, s.peer)
 	})
 }

@@ -21,8 +21,8 @@ const (
 type gatherer struct {
 	groups    []group
 	regroupAt time.Duration
-	// isCollector says that the node is a collector in this term, or in the next if that is near.
-	isCollector bool
+	// expectsBatches says that the node has, or may soon have, a role in which it gathers verdicts.
+	expectsBatches bool
 	// requests are those without a reply, by their stamps. They are forgotten after twice Timing.MaxVerdictWait.
 	requests map[uint64]*request
 	// Verifiers that have failed, and minor builds that were late, are passed over for a while.

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -107,12 +108,13 @@ func (v *Verifier) orderCandidates(candidates []candidate, siteIndex, siteSize i
 	return ordered
 }
 
-// openStreams opens the streams to the first verifiers of a node that is about to become a collector. So its first
-// batches wait for no handshake, even if the load rises from nothing.
+// openStreams opens the streams to the first verifiers of a node that is about to become a collector or, under load,
+// the proposer. So its first batches wait for no handshake, even if the load rises from nothing.
 func (v *Verifier) openStreams() {
-	wasCollector, next := v.gatherer.isCollector, v.peers.GetNextRoles()
-	v.gatherer.isCollector = slices.ContainsFunc(v.peers.GetRoles().Collectors, v.peers.IsSelf) || next != nil && slices.ContainsFunc(next.Collectors, v.peers.IsSelf)
-	if wasCollector || !v.gatherer.isCollector || v.authority == nil {
+	hasOpened, next := v.gatherer.expectsBatches, v.peers.GetNextRoles()
+	v.gatherer.expectsBatches = slices.ContainsFunc(v.peers.GetRoles().Collectors, v.peers.IsSelf) || next != nil && slices.ContainsFunc(next.Collectors, v.peers.IsSelf) ||
+		v.IsOverBudget() && peers.IsOnStandby(v.peers.GetRoles())
+	if hasOpened || !v.gatherer.expectsBatches || v.authority == nil {
 		return
 	}
 	for _, listed := range v.listGroups() {
