@@ -112,7 +112,7 @@ func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) messag
 	case isVerified:
 		q.ready[class].push(queued)
 	default:
-		if queued.mayWait = lacksVerdicts(queued.Batch) && f.verifier.NoteBatch(len(batch.Transfers)); queued.mayWait {
+		if queued.mayWait = f.verifier.NoteArrival(queued.Batch); queued.mayWait {
 			ack.NextHeight = 0
 		}
 		q.unverified[class].push(queued)

@@ -85,24 +85,31 @@ type Gathering struct {
 	needs     []*need
 }
 
-// NoteBatch counts a batch that is on its way into a block, and reports whether verdicts should and can be had on it.
-func (v *Verifier) NoteBatch(transferCount int) (needsVerdicts bool) {
-	if v.authority == nil || transferCount == 0 {
-		return false
-	}
-	v.batchRate.addTransfers(v.step, float64(transferCount))
-	return v.IsOverBudget() && len(v.listGroups()) > 0
-}
-
-// Gather is NoteBatch, followed by StartGathering if the batch needs verdicts.
+// Gather is StartGathering for a new batch of this node, if the rate is over the budget.
 func (v *Verifier) Gather(transfers []chain.Transfer) *Gathering {
-	if !v.NoteBatch(len(transfers)) {
+	if v.authority == nil || len(transfers) == 0 {
+		return nil
+	}
+	if v.batchRate.addTransfers(v.step, float64(len(transfers))); !v.IsOverBudget() {
 		return nil
 	}
 	return v.StartGathering(transfers)
 }
 
-// StartGathering keeps transfers, which this process must have verified itself. NoteBatch must have asked for verdicts on them.
+// NoteArrival takes a batch that has reached the proposer, and reports whether that should gather its verdicts. It
+// should if the sender has tried and failed. Batches without any verdict go straight into a block while they
+// fit the budget, since the first ones after a takeover are late already.
+func (v *Verifier) NoteArrival(batch chain.Batch) (needsVerdicts bool) {
+	if v.authority == nil || len(batch.Verdicts) >= verdict.RequiredMachines {
+		return false
+	}
+	if len(batch.Verdicts) == 0 {
+		v.plainRate.addTransfers(v.step, float64(len(batch.Transfers)))
+	}
+	return (len(batch.Verdicts) > 0 || v.plainRate.isOver) && len(v.listGroups()) > 0
+}
+
+// StartGathering keeps transfers, which this process must have verified itself. The Verifier must have an authority.
 func (v *Verifier) StartGathering(transfers []chain.Transfer) *Gathering {
 	now, timing := v.step.Now, &v.step.Timing
 	maps.DeleteFunc(v.gatherer.requests, func(_ uint64, sent *request) bool { return now > sent.sentAt+2*timing.MaxVerdictWait })

@@ -34,12 +34,13 @@ type Verifier struct {
 	authority *verdict.Authority
 	build     uint64
 
-	// blockRate follows the transfers of blocks, and batchRate those that this node sends towards them.
-	blockRate, batchRate rateMeter
-	nextSampleAt         time.Duration
-	gatherer             gatherer
-	server               server
-	forgeries            forgeryLog
+	// blockRate follows the transfers of blocks, batchRate those of this node's batches, and plainRate those that
+	// reach it as the proposer without any verdict.
+	blockRate, batchRate, plainRate rateMeter
+	nextSampleAt                    time.Duration
+	gatherer                        gatherer
+	server                          server
+	forgeries                       forgeryLog
 }
 
 // New returns a Verifier. Without an authority, or under chain.VerifyAll, it uses and issues no verdicts.

@@ -330,3 +330,12 @@ func TestNewCollectorOpensTheStreamsToItsVerifiers(t *testing.T) {
 	f.Gather(buildTransfers(peakCount))
 	require.ElementsMatch(t, slices.Collect(maps.Keys(f.popRequests())), opened)
 }
+
+func TestProposerGathersForFailedSendersAndBeyondTheBudget(t *testing.T) {
+	f, transfers := newFixture(t, 0), buildTransfers(500)
+	require.False(t, f.NoteArrival(chain.Batch{Transfers: transfers, Verdicts: make([]chain.Verdict, 3)}))
+	require.True(t, f.NoteArrival(chain.Batch{Transfers: transfers, Verdicts: make([]chain.Verdict, 1)}))
+	for _, expected := range []bool{false, false, false, false, true} {
+		require.Equal(t, expected, f.NoteArrival(chain.Batch{Transfers: transfers}))
+	}
+}
