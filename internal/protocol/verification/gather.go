@@ -15,6 +15,9 @@ const (
 	maxRequestsPerGroup = 2 * verdict.RequiredMachines
 	// delayWindow is the number of replies over which their delay is averaged.
 	delayWindow = 8
+	// A verifier gets signatureTime for each transfer that it owes a verdict on, so that a backlog is not mistaken for
+	// its failure. That is one signature without IFMA, on a core that four validators share.
+	signatureTime = 30 * time.Microsecond
 )
 
 // gatherer is what all of a node's Gatherings share.
@@ -60,6 +63,7 @@ func (t penaltyTable[Key]) noteFailure(key Key, now, shortest, longest time.Dura
 type request struct {
 	candidate
 	need             *need
+	transferCount    int
 	sentAt, deadline time.Duration
 	// isOpen says that the verdict is still expected in time.
 	isOpen bool
@@ -204,9 +208,14 @@ func (v *Verifier) chooseVerifier(n *need) (chosen candidate, isFound bool) {
 
 func (g *Gathering) sendRequest(n *need, to candidate) {
 	v, stamp := g.verifier, g.verifier.step.NewStamp()
-	usualDelay := *v.gatherer.getDelay(to.isLocal)
-	timeout := v.peers.GetAckTimeout(to.isLocal) + 2*usualDelay
-	sent := &request{candidate: to, need: n, sentAt: v.step.Now, deadline: v.step.Now + timeout, isOpen: true}
+	usualDelay, queuedCount := *v.gatherer.getDelay(to.isLocal), len(g.transfers)
+	for _, earlier := range v.gatherer.requests {
+		if earlier.isOpen && earlier.id == to.id {
+			queuedCount += earlier.transferCount
+		}
+	}
+	timeout := v.peers.GetAckTimeout(to.isLocal) + 2*usualDelay + time.Duration(queuedCount)*signatureTime
+	sent := &request{candidate: to, need: n, transferCount: len(g.transfers), sentAt: v.step.Now, deadline: v.step.Now + timeout, isOpen: true}
 	n.requests, v.gatherer.requests[stamp] = append(n.requests, sent), sent
 	v.step.SendLargePacket(to.id, message.KindVerdictRequest, message.VerdictRequest{Stamp: stamp, Build: n.build, Transfers: g.transfers}.AppendEncoded)
 	v.step.WakeAt(sent.deadline)

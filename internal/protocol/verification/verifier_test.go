@@ -208,6 +208,9 @@ func TestSilentVerifierIsReplacedAndThenAvoided(t *testing.T) {
 	f.answerRequests(requests)
 	f.Now += f.Peers.GetAckTimeout(true) + time.Millisecond
 	gathering.Poll()
+	require.Empty(t, f.popRequests(), "a large batch gets no more time than a small one")
+	f.Now += 100 * time.Millisecond
+	gathering.Poll()
 	requests = f.popRequests()
 	require.Len(t, requests, 1)
 	f.answerRequests(requests)
