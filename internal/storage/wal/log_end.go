@@ -123,7 +123,7 @@ func (l *Log) SyncLogEnd() error {
 // refreshLogEnd makes the logEnd cover, under the current key, the commits that no SyncLogEnd followed: those of an earlier
 // release or key, or the last one before a crash. A replay acknowledges them, and the next Commit writes their page again.
 func (l *Log) refreshLogEnd() error {
-	if segments := l.listSegments(); segments[len(segments)-1].length == 0 {
+	if segments := l.listSegments(); len(segments) > 1 && segments[len(segments)-1].length == 0 {
 		return nil // Any logEnd must keep covering the previous segment, whose end marker Open may write again.
 	}
 	if err := l.SyncLogEnd(); !storage.IsDiskFull(err) { // A full disk must not prevent a start.

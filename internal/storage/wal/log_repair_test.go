@@ -248,3 +248,17 @@ func TestInvalidLastFrameBeforeAnUnusedSegmentLeavesTheLogUnverified(t *testing.
 	require.NoError(t, os.WriteFile(disk.getPath("data", storage.LogDirectoryName, fmt.Sprintf(wal.LogNameFormat, 2, disk.height)), nil, 0o600))
 	disk.expectUnverified(true)
 }
+
+func TestHoleInTheFirstCommitLeavesTheLogVerified(t *testing.T) {
+	files := vfs.NewMemory()
+	options := store.Options{Files: files, MarkDirectory: "/marks"}
+	storetest.UseStore(t, options, func(opened *store.Store) {
+		markPath := "/marks/" + opened.GetIdentity().String()
+		mark := storetest.ReadFile(t, files, markPath)
+		require.NoError(t, opened.Log.Commit(buildVote(1)))
+		opened.Log.RecordFailure(storage.ErrSyncFailed) // The power fails during that write.
+		storetest.WriteFile(t, files, markPath, mark)
+	})
+	storetest.FlipBit(t, files, storetest.ListPaths(t, files, storage.LogDirectoryName, ".log")[0], frame.HeaderSize+1)
+	storetest.UseStore(t, options, func(opened *store.Store) { require.False(t, opened.Log.IsUnverified()) })
+}
