@@ -34,7 +34,7 @@ func (d *driver) followMachines(ctx context.Context) error {
 	for revision := uint64(0); d.runner.network.Sleep(ctx, engine.LoadInterval); {
 		revision = d.runner.updateProfiles(revision)
 		if times, err := readTimes(); err == nil {
-			d.runner.inspect(func(e *engine.Engine, _ time.Duration) { e.AddLoadSample(times.ComputeBusyShare(previous)) })
+			d.runner.step(func(e *engine.Engine, now time.Duration) { e.AddLoadSample(now, times.ComputeBusyShare(previous)) })
 			previous = times
 		}
 	}

@@ -14,6 +14,7 @@ func (e *Engine) SetProfiles(profiles step.Profiles) { e.peers.SetProfiles(profi
 const LoadInterval = 500 * time.Millisecond
 
 // AddLoadSample takes the share, from 0 to 1, of the time since the last call in which the node's processors were not idle.
-func (e *Engine) AddLoadSample(busyShare float64) {
+func (e *Engine) AddLoadSample(now time.Duration, busyShare float64) {
+	e.setTime(now)
 	e.peers.SetOwnLoad(e.loadMeter.AddSample(busyShare))
 }

@@ -1,11 +1,13 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 // maxBusyDivisor ends the avoidance once over a quarter of the members are busy. The few others could not relay for all.
@@ -47,4 +49,16 @@ func (v *View) updateBusyMembers() {
 // hasHeavyRole reports whether the member in slot proposes, or collects for this site.
 func (v *View) hasHeavyRole(slot roster.Slot) bool {
 	return slices.Contains(v.roles.current.Proposers, slot) || slices.Contains(v.roles.current.Collectors, slot)
+}
+
+// openChunkStreams keeps the streams of the trees that only large blocks use open, so that a sudden load waits for no handshake.
+func (v *View) openChunkStreams() {
+	v.streamsRefreshedAt = cmp.Or(v.streamsRefreshedAt, v.step.Now) // A starting node does not know the machines yet.
+	if v.step.Now-v.streamsRefreshedAt < v.step.Timing.StreamRefreshInterval {
+		return
+	}
+	v.streamsRefreshedAt = v.step.Now
+	for _, slot := range slices.Concat(v.topology.ListRootPeers(), v.topology.ListChunkPeers()) {
+		v.step.Output.Messages = append(v.step.Output.Messages, step.Message{To: v.GetID(slot)})
+	}
 }

@@ -21,10 +21,11 @@ func (v *View) GetMachine(slot roster.Slot) step.MachineID {
 	return step.MachineID(v.GetID(slot))
 }
 
-// SetOwnLoad sets what the node's next heartbeats publish, and reviews the loads of its peers.
+// SetOwnLoad sets what the node's next heartbeats publish, and reviews its place in the relay.
 func (v *View) SetOwnLoad(load liveness.Load) {
 	v.table.SetOwnLoad(load)
 	v.updateBusyMembers()
+	v.openChunkStreams()
 }
 
 // GetLoad returns the load of the machine of the member in slot. Validators hear of a change up to a second apart.

@@ -49,11 +49,12 @@ type View struct {
 	// itself, and suspects the rest of the undecided heights' members. bySite is population in site order.
 	population, localPopulation, suspects, bySite []roster.Slot
 	// spans starts at the first undecided height. Draws keep it, so it is replaced, never modified.
-	spans       []Span
-	hasQuorum   bool
-	quorumSince time.Duration
-	topology    relay.Topology
-	busy        busyMembers
+	spans              []Span
+	hasQuorum          bool
+	quorumSince        time.Duration
+	topology           relay.Topology
+	busy               busyMembers
+	streamsRefreshedAt time.Duration
 
 	roles            roleState
 	suitability      suitability

@@ -252,6 +252,35 @@ func (t *Topology) ListProposalPeers() (slots []roster.Slot) {
 	return slices.Compact(slots)
 }
 
+// ListChunkPeers returns the members of its own site to which the node passes chunks, if its peers plan as it does.
+func (t *Topology) ListChunkPeers() (slots []roster.Slot) {
+	local, own := t.findMachine(t.Self)
+	if own == nil || !t.IsGateway() {
+		return nil
+	}
+	for tree := range TreeCount {
+		route := Route{tree, true, siteEnd}
+		for _, root := range route.listRoots(local) {
+			planner := *t
+			// Each step descends to the delegate whose range has this machine.
+			for hop := t.newHop(root, Assignment{End: siteEnd}); hop.Assignment.HasRange(); {
+				planner.Self, hop.Assignment.CoversMachine = hop.To, false
+				hops := planner.PlanAssignment(route, hop.Assignment)
+				hop = Hop{}
+				for _, next := range hops {
+					if planner.Self == t.Self {
+						slots = append(slots, next.To)
+					} else if next.Assignment.First <= own.slots[0] && own.slots[0] < next.Assignment.End {
+						hop = next
+					}
+				}
+			}
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
 // ListRootPeers returns the members of other sites to which the node passes pieces as a root, now
 // or after a root has failed in either site.
 func (t *Topology) ListRootPeers() (slots []roster.Slot) {

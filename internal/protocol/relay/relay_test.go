@@ -31,12 +31,13 @@ type traffic struct {
 	sentCounts, receivedCounts map[uint64]int
 	crossingCount              int
 	isReached                  map[roster.Slot]bool
+	sentHops                   map[roster.Slot][]Hop
 }
 
 // spreadPiece follows the plans of all nodes, of which none sends one hop twice.
 func (n testNetwork) spreadPiece(route Route) traffic {
-	result := traffic{map[uint64]int{}, map[uint64]int{}, 0, map[roster.Slot]bool{route.Origin: true}}
-	topologies, sentHops := map[roster.Slot]*Topology{}, map[roster.Slot][]Hop{}
+	result := traffic{map[uint64]int{}, map[uint64]int{}, 0, map[roster.Slot]bool{route.Origin: true}, map[roster.Slot][]Hop{}}
+	topologies, sentHops := map[roster.Slot]*Topology{}, result.sentHops
 	getTopology := func(self roster.Slot) *Topology {
 		if site := int(self) % len(n); topologies[self] == nil {
 			topologies[self] = &Topology{Self: self, LocalSite: n[site], RemoteSites: slices.Delete(slices.Clone(n), site, site+1)}
@@ -107,6 +108,23 @@ func TestBusyMachinesRelayForNoOther(t *testing.T) {
 	for tree := range TreeCount {
 		for machine := range network.spreadPiece(Route{tree, true, 1}).sentCounts {
 			require.NotZero(t, (machine-1)%7, "machine %d sends", machine)
+		}
+	}
+}
+
+func TestEachNodeKnowsTheStreamsThatChunksWillUse(t *testing.T) {
+	for _, nodeCount := range []int{24, 600, 2700} {
+		network := newTestNetwork(nodeCount, 3, 4, func(roster.Slot) (bool, bool) { return true, false })
+		for tree := range TreeCount {
+			for sender, hops := range network.spreadPiece(Route{tree, true, 1}).sentHops {
+				if sender%3 != 0 { // The proposer changes the trees of its own site.
+					continue
+				}
+				peers := (&Topology{Self: sender, LocalSite: network[0]}).ListChunkPeers()
+				for _, hop := range hops {
+					require.Equal(t, network.getMember(hop.To).Machine != network.getMember(sender).Machine, slices.Contains(peers, hop.To))
+				}
+			}
 		}
 	}
 }

@@ -64,6 +64,8 @@ type Timing struct {
 
 	// BusyTime is how long the trees avoid a machine after it last had no spare CPU.
 	BusyTime time.Duration
+	// StreamRefreshInterval is the time between the empty messages that keep the streams of idle trees open.
+	StreamRefreshInterval time.Duration
 
 	// Verdicts.
 
@@ -105,7 +107,7 @@ func DefaultTiming() Timing {
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
-		BusyTime: 10 * time.Second,
+		BusyTime: 10 * time.Second, StreamRefreshInterval: 5 * time.Second,
 
 		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 
