@@ -162,7 +162,7 @@ func (l *Log) writeBatch(records []chain.Record) error {
 		}
 	}
 	active := l.getActive()
-	batch, maxHeight := frame.Begin(l.buffer), active.maxHeight
+	batch, maxHeight := frame.Begin(l.file.getFrameBuffer()), active.maxHeight
 	for _, record := range records {
 		lengthOffset := len(batch)
 		batch = record.AppendEncoded(append(batch, 0, 0, 0, 0))
@@ -171,9 +171,6 @@ func (l *Log) writeBatch(records []chain.Record) error {
 		if len(batch) > MaxCommitBytes {
 			return fmt.Errorf("%d log records exceed the limit of %d bytes for one commit", len(records), MaxCommitBytes)
 		}
-	}
-	if cap(batch) <= maxRetainedBufferBytes {
-		l.buffer = batch
 	}
 	if err := l.writeActive(frame.Finish(batch, frame.Data, active.getEnd(), active.length)); err != nil {
 		return err

@@ -45,6 +45,9 @@ func roundUpToPage(length int64) int64 {
 	return (length + vfs.PageSize - 1) / vfs.PageSize * vfs.PageSize
 }
 
+// getFrameBuffer returns memory in which the next frame needs no copy, if it fits. The next write ends its validity.
+func (f *logFile) getFrameBuffer() []byte { return f.pages[min(len(f.tail), len(f.pages)):] }
+
 // write durably stores encoded at the end, where the next write overwrites it unless advance is called.
 func (f *logFile) write(encoded []byte) error {
 	offset, length := f.end-int64(len(f.tail)), roundUpToPage(int64(len(f.tail)+len(encoded)))
