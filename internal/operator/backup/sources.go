@@ -13,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/interval"
-	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -35,18 +34,18 @@ type idListRequest struct {
 
 var (
 	readBlocksTask = host.Task[blocksRequest, []byte]{Name: "backup-read-blocks", Run: func(_ context.Context, local *host.Local, request blocksRequest) ([]byte, error) {
-		dataDirectory, err := local.GetDataDirectory(request.Name)
+		disk, err := local.InspectDisk(request.Name)
 		if err != nil {
 			return nil, err
 		}
-		return history.ReadHighestRun(dataDirectory, request.Heights, maxSegmentBytes)
+		return disk.ReadHighestRun(request.Heights, maxSegmentBytes)
 	}}
 	readIDListTask = host.Task[idListRequest, []byte]{Name: "backup-read-ids", Run: func(_ context.Context, local *host.Local, request idListRequest) ([]byte, error) {
-		dataDirectory, err := local.GetDataDirectory(request.Name)
+		disk, err := local.InspectDisk(request.Name)
 		if err != nil {
 			return nil, err
 		}
-		reader, err := history.NewReader(dataDirectory)
+		reader, err := disk.NewHistoryReader()
 		if err != nil {
 			return nil, err
 		}

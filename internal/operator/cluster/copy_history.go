@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -50,9 +49,8 @@ func readIntactHead(ctx context.Context, target host.Host, name string, maxHeigh
 
 func newGapTask[Argument, Response any](name string, run func(*history.History, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
 	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
-		options := store.Options{Files: local.Environment.Files, Archive: true, RepairLog: true, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), request.Name)}
-		err = local.RunWhileStopped(ctx, request.Name, func(dataDirectory string) error {
-			return store.Use(dataDirectory, options, func(opened *store.Store) (err error) {
+		err = local.RunWhileStopped(ctx, request.Name, func(disk host.StoppedDisk) error {
+			return disk.UseStore(func(opened *store.Store) (err error) {
 				response, err = run(opened.History, request.Argument)
 				return err
 			})

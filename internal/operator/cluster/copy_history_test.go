@@ -19,8 +19,7 @@ import (
 
 // storeHistory gives the n0 of hosting the blocks at heights, of a chain that is determined by proposer.
 func storeHistory(t *testing.T, hosting *testAgent, proposer chain.ValidatorID, heights interval.Range) (dataDirectory string) {
-	dataDirectory, err := host.NewLocal(hosting.options).GetDataDirectory("n0")
-	require.NoError(t, err)
+	dataDirectory = filepath.Join(hosting.options.RootDirectory, "nodes", "n0", "data")
 	appendHistory(t, dataDirectory, proposer, heights)
 	return dataDirectory
 }

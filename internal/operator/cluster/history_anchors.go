@@ -61,15 +61,15 @@ var (
 func newAncestryTask[Argument, Response any](name string, run func(*store.DiskAncestry, Argument) (Response, error)) host.Task[gapRequest[Argument], Response] {
 	return host.Task[gapRequest[Argument], Response]{Name: name, Run: func(_ context.Context, local *host.Local, request gapRequest[Argument]) (response Response, err error) {
 		genesis, genesisErr := local.ReadGenesis()
-		dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
-		if err := errors.Join(genesisErr, directoryErr); err != nil {
+		disk, diskErr := local.InspectDisk(request.Name)
+		if err := errors.Join(genesisErr, diskErr); err != nil {
 			return response, err
 		}
-		disk, err := store.ReadAncestry(dataDirectory, genesis)
+		stored, err := disk.ReadAncestry(genesis)
 		if err != nil {
 			return response, err
 		}
-		return run(disk, request.Argument)
+		return run(stored, request.Argument)
 	}}
 }
 

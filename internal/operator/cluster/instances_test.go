@@ -36,8 +36,8 @@ func TestDataThatIsRestoredBesideSilentSurvivorsGetsNewKeys(t *testing.T) {
 	require.NoError(t, errors.Join(err, failures[other.address]))
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
-	require.NoError(t, host.NewLocal(other.options).RunWhileStopped(t.Context(), "n1", func(dataDirectory string) error {
-		return store.Use(dataDirectory, store.Options{}, func(opened *store.Store) error {
+	require.NoError(t, host.NewLocal(other.options).RunWhileStopped(t.Context(), "n1", func(disk host.StoppedDisk) error {
+		return disk.UseStore(func(opened *store.Store) error {
 			require.NotEqual(t, genesis.Validators[1].ID, opened.GetIdentity())
 			return nil
 		})

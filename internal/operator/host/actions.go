@@ -81,7 +81,7 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 	}
 	if request.Action == Start || request.Action == Drain {
 		// The record and the control file may be the other owner's too.
-		if found := l.inspectDisk(current); found.Reason == label.OtherOwner {
+		if found := l.inspectLabels(current); found.Reason == label.OtherOwner {
 			return found.Err()
 		}
 	}
@@ -157,7 +157,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if _, err := l.requestStatus(ctx, current, otherNodeTimeout); errors.Is(err, inventory.ErrOtherNode) {
 		return err
 	}
-	found := l.inspectDisk(current)
+	found := l.inspectLabels(current)
 	binaryPath, err := l.findRelease(current.Release)
 	if err := cmp.Or(err, found.checkUsable()); err != nil {
 		return err

@@ -108,7 +108,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 
 // formatNewDisk gives a genesis validator its key. Any other node adopts what its data directory holds.
 func (l *Local) formatNewDisk(created *record, spec NodeSpec, genesisHash chain.Hash) error {
-	found := l.inspectDisk(created)
+	found := l.inspectLabels(created)
 	if found.expected.GenesisHash = genesisHash; spec.GenesisID == 0 {
 		return created.formatDisk(found, label.Adopt)
 	}

@@ -77,8 +77,8 @@ func requireUnavailable(t *testing.T, local *Local, expected label.Reason) {
 	require.Contains(t, status.Reason, remedy)
 	require.False(t, status.DataLost)
 	requireRefusal(t, local, Start, remedy)
-	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), remedy)
-	_, err := local.GetDataDirectory("n0")
+	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(StoppedDisk) error { return nil }), remedy)
+	_, err := local.InspectDisk("n0")
 	require.ErrorAs(t, err, new(*label.UnavailableError))
 	require.ErrorContains(t, local.UninstallDrained(t.Context(), UninstallConditions{DrainedNames: []string{"n0"}}), remedy)
 }

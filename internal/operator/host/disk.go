@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/storage/label"
 )
 
-// disk is one inspection of a node's data directory.
-type disk struct {
+// labelInspection is one inspection of the labels of a node's data directory.
+type labelInspection struct {
 	label.Classification
 	expected label.Label
 	observed label.Observation
@@ -22,18 +22,18 @@ type disk struct {
 }
 
 // checkUsable returns a *label.UnavailableError unless the directory is available or awaits its migration.
-func (d disk) checkUsable() error {
+func (d labelInspection) checkUsable() error {
 	if d.awaitsMigration {
 		return nil
 	}
 	return d.Err()
 }
 
-// inspectDisk is the one source of what hosts and operators know about a data directory's labels.
-func (l *Local) inspectDisk(current *record) disk {
+// inspectLabels is the one source of what hosts and operators know about a data directory's labels.
+func (l *Local) inspectLabels(current *record) labelInspection {
 	genesisHash, genesisErr := l.readGenesisHash(current.Name)
 	owner, ownerErr := l.Environment.Files.GetFileID(l.options.RootDirectory)
-	found := disk{
+	found := labelInspection{
 		expected: label.Label{GenesisHash: genesisHash, NodeName: current.Name, Instance: current.Instance, Owner: owner},
 		observed: label.Observe(l.Environment.Files, current.DataDirectory),
 	}
@@ -103,7 +103,7 @@ func (l *Local) isBound(name string) bool {
 
 // claimDisk makes this root directory the owner of an available data directory, and puts its instance in
 // current, which the caller writes. It ignores failures, because a node must also start on a full disk.
-func (l *Local) claimDisk(current *record, found disk) {
+func (l *Local) claimDisk(current *record, found labelInspection) {
 	if !found.IsAvailable() {
 		return
 	}
@@ -124,14 +124,14 @@ func (l *Local) writeBinding(current *record) error {
 
 // recordMigratedInstance stores the instance that a migration has given the node's data directory.
 func (l *Local) recordMigratedInstance(ctx context.Context, current *record) {
-	if !current.Instance.IsZero() || !l.inspectDisk(current).IsAvailable() {
+	if !current.Instance.IsZero() || !l.inspectLabels(current).IsAvailable() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, exitRecheckTimeout)
 	defer cancel()
 	// After a failure, the next status tries again.
 	_ = l.runNodeLocked(ctx, current.Name, func(latest *record) error {
-		l.claimDisk(latest, l.inspectDisk(latest))
+		l.claimDisk(latest, l.inspectLabels(latest))
 		current.Instance = latest.Instance
 		return latest.write()
 	})

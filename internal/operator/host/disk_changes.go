@@ -21,7 +21,7 @@ const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged|invalid-pr
 
 // wipeNode kills the node, deletes its data and formats its directory as a new instance.
 func (l *Local) wipeNode(ctx context.Context, current *record, preconditions Preconditions) error {
-	found := l.inspectDisk(current)
+	found := l.inspectLabels(current)
 	if err := label.CheckErasable(found.expected, found.observed); err != nil && !found.awaitsMigration {
 		return found.Err()
 	}
@@ -39,7 +39,7 @@ func (l *Local) wipeNode(ctx context.Context, current *record, preconditions Pre
 
 // adoptDisk makes the unavailable data directory of a stopped node a new instance with a new key.
 func (l *Local) adoptDisk(current *record) error {
-	found := l.inspectDisk(current)
+	found := l.inspectLabels(current)
 	if found.IsAvailable() {
 		return nil
 	}
@@ -52,7 +52,7 @@ func (l *Local) adoptDisk(current *record) error {
 
 // replaceInstance gives the data directory a new instance with writeLabels. The previous instance is recorded
 // as possibly intact unless it was available, in which case the caller has erased it.
-func (l *Local) replaceInstance(current *record, found disk, writeLabels labelWriter) error {
+func (l *Local) replaceInstance(current *record, found labelInspection, writeLabels labelWriter) error {
 	if !found.IsAvailable() {
 		current.ReplacedInstances = append(current.ReplacedInstances, current.Instance)
 	}
@@ -69,7 +69,7 @@ func (l *Local) replaceInstance(current *record, found disk, writeLabels labelWr
 type labelWriter func(files vfs.FileSystem, dataDirectory string, written label.Label) error
 
 // formatDisk draws r.Instance and labels the data directory with it. The caller writes the record.
-func (r *record) formatDisk(found disk, writeLabels labelWriter) error {
+func (r *record) formatDisk(found labelInspection, writeLabels labelWriter) error {
 	if err := label.CheckAdoptable(found.expected, found.observed); err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (r *record) formatDisk(found disk, writeLabels labelWriter) error {
 // deleteNode kills the node and deletes its directory. It removes a link at or in the data directory without
 // following it, and gives up the ownership of its target, which a copy of the root directory may then use.
 func (l *Local) deleteNode(ctx context.Context, current *record, preconditions Preconditions) error {
-	found := l.inspectDisk(current)
+	found := l.inspectLabels(current)
 	var released []label.Part
 	for _, part := range found.observed {
 		part.IsLinked = hasLinkBelow(l.getPath(), part.Path) // A linked quarantine is only unlinked.

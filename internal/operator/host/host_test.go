@@ -221,10 +221,10 @@ func TestLockingANodeCreatesNothingInItsDirectory(t *testing.T) {
 		return paths
 	}
 	before := listFiles()
-	require.NoError(t, local.RunWhileStopped(t.Context(), "n0", func(string) error {
+	require.NoError(t, local.RunWhileStopped(t.Context(), "n0", func(StoppedDisk) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, local.RunWhileStopped(ctx, "n0", func(string) error { return nil }), context.DeadlineExceeded)
+		require.ErrorIs(t, local.RunWhileStopped(ctx, "n0", func(StoppedDisk) error { return nil }), context.DeadlineExceeded)
 		return nil
 	}))
 	require.Equal(t, before, listFiles())

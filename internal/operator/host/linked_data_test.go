@@ -45,7 +45,7 @@ func TestCopyChangesNoLinkedDataOfTheOriginal(t *testing.T) {
 				require.Len(t, failures, 1, action)
 				require.Contains(t, failures[0].Reason, "is shared with")
 			}
-			require.ErrorContains(t, copied.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "is shared with")
+			require.ErrorContains(t, copied.RunWhileStopped(t.Context(), "n0", func(StoppedDisk) error { return nil }), "is shared with")
 			if !strings.Contains(linkedPath, dataDirectoryName) {
 				require.ErrorContains(t, copied.Uninstall(t.Context()), "is shared with")
 				require.NoError(t, os.Remove(copied.getPath(linkedPath)))
@@ -155,11 +155,11 @@ func TestAdoptionInACopyKeepsTheLinkedDataOfARenamedOriginal(t *testing.T) {
 	original, _ := newLinkedHost(t, "nodes/n0/data")
 	copied, renamed := copyHostWithLinks(t, original), NewLocal(Options{RootDirectory: filepath.Join(t.TempDir(), "renamed")})
 	require.NoError(t, os.Rename(original.options.RootDirectory, renamed.options.RootDirectory))
-	_, err := renamed.GetDataDirectory("n0")
+	_, err := renamed.InspectDisk("n0")
 	require.NoError(t, err)
 	_, err = copied.ApplyAction(t.Context(), ActionRequest{Action: Adopt})
 	require.NoError(t, err)
-	_, err = renamed.GetDataDirectory("n0")
+	_, err = renamed.InspectDisk("n0")
 	require.NoError(t, err)
 }
 

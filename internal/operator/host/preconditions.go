@@ -90,7 +90,7 @@ func (l *Local) checkHistoryIsCopied(current *record, copies *inventory.Copies) 
 	}
 	ranges, err := history.ListStoredRanges(current.DataDirectory)
 	// A drained node is never migrated. Its blocks then show that the history's disk is mounted.
-	if found := l.inspectDisk(current); !found.awaitsMigration || len(ranges) == 0 && current.wasStarted() {
+	if found := l.inspectLabels(current); !found.awaitsMigration || len(ranges) == 0 && current.wasStarted() {
 		err = cmp.Or(found.Err(), err)
 	}
 	if err != nil {

@@ -66,18 +66,6 @@ func (l *Local) getNodeDirectory(name string) (string, error) {
 	return l.getPath(nodesDirectoryName, name), validateNodeName(name)
 }
 
-// GetDataDirectory returns the data directory of the named node, or a *label.UnavailableError.
-func (l *Local) GetDataDirectory(name string) (string, error) {
-	current, err := l.readRecord(name)
-	if err != nil {
-		return "", err
-	}
-	if err := l.inspectDisk(current).checkUsable(); err != nil {
-		return "", err
-	}
-	return current.DataDirectory, nil
-}
-
 // readRecord returns an error that matches fs.ErrNotExist if the host does not hold the node.
 func (l *Local) readRecord(name string) (*record, error) {
 	directory, err := l.getNodeDirectory(name)
@@ -170,17 +158,6 @@ func (l *Local) runNodeLocked(ctx context.Context, name string, run func(*record
 			return err
 		}
 		return run(current)
-	})
-}
-
-// RunWhileStopped calls run with the node's data directory, and keeps the node from starting
-// meanwhile. It fails if the node runs, or its data directory is unavailable.
-func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(dataDirectory string) error) error {
-	return l.runNodeStopped(ctx, name, func(current *record) error {
-		if err := l.inspectDisk(current).checkUsable(); err != nil {
-			return err
-		}
-		return run(current.DataDirectory)
 	})
 }
 

@@ -19,7 +19,7 @@ type Resync struct {
 // resyncNode kills the node, and deletes what it must fetch from its peers again. The directory becomes a new
 // instance, so that an earlier copy, which has the deleted key, is unavailable.
 func (l *Local) resyncNode(ctx context.Context, current *record, request ActionRequest) error {
-	found := l.inspectDisk(current)
+	found := l.inspectLabels(current)
 	if err := found.Err(); err != nil {
 		return err
 	}

@@ -97,7 +97,7 @@ func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout t
 	case process.Exited:
 		status.Drained = current.hasDrained()
 		status.StopCause, status.Reason = current.explainExit()
-		found := l.inspectDisk(current)
+		found := l.inspectLabels(current)
 		status.Disk, status.DataLost = found.Classification, status.WasStarted && found.IsEmpty
 		if err := found.checkUsable(); err != nil && !status.Drained {
 			status.Reason = err.Error()

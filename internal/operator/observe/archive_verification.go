@@ -12,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/collections"
-	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -28,11 +27,11 @@ const (
 var VerifyHistoryTask = host.Task[string, inventory.Heights]{
 	Name: "verify-history",
 	Run: func(ctx context.Context, local *host.Local, name string) (inventory.Heights, error) {
-		dataDirectory, err := local.GetDataDirectory(name)
+		disk, err := local.InspectDisk(name)
 		if err != nil {
 			return nil, err
 		}
-		ranges, err := history.ListIntactRanges(ctx, dataDirectory)
+		ranges, err := disk.ListIntactRanges(ctx)
 		if err != nil {
 			return nil, err
 		}

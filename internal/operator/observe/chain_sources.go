@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/collections"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // maxConcurrentDiskReads bounds the logs that are scanned at once, all of which may be on this machine.
@@ -30,11 +29,11 @@ type HeaderRequest struct {
 var ReadHeaderTask = host.Task[HeaderRequest, chain.Header]{
 	Name: "read-header",
 	Run: func(_ context.Context, local *host.Local, request HeaderRequest) (chain.Header, error) {
-		dataDirectory, err := local.GetDataDirectory(request.Name)
+		disk, err := local.InspectDisk(request.Name)
 		if err != nil {
 			return chain.Header{}, err
 		}
-		return store.ReadAcceptedHeader(dataDirectory, request.Height)
+		return disk.ReadAcceptedHeader(request.Height)
 	},
 }
 

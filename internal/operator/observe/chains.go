@@ -15,8 +15,6 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/collections"
-	"rowena.example/snownet/internal/storage/history"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 var (
@@ -37,9 +35,9 @@ type StoredHead struct {
 var ReadHeadTask = host.Task[string, StoredHead]{
 	Name: "read-head",
 	Run: func(_ context.Context, local *host.Local, name string) (head StoredHead, err error) {
-		dataDirectory, err := local.GetDataDirectory(name)
+		disk, err := local.InspectDisk(name)
 		if err == nil {
-			head.Height, head.ID, err = store.ReadHead(dataDirectory)
+			head.Height, head.ID, err = disk.ReadHead()
 		}
 		return head, err
 	},
@@ -49,9 +47,9 @@ var ReadHeadTask = host.Task[string, StoredHead]{
 var ReadHistoryHeadTask = host.Task[HeaderRequest, StoredHead]{
 	Name: "read-history-head",
 	Run: func(_ context.Context, local *host.Local, request HeaderRequest) (head StoredHead, err error) {
-		dataDirectory, err := local.GetDataDirectory(request.Name)
+		disk, err := local.InspectDisk(request.Name)
 		if err == nil {
-			head.Height, head.ID, err = history.ReadHead(dataDirectory, request.Height)
+			head.Height, head.ID, err = disk.ReadHistoryHead(request.Height)
 		}
 		return head, err
 	},

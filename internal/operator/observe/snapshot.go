@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/snapshot"
-	"rowena.example/snownet/internal/storage/store"
 )
 
 // SavedSnapshot describes the file that SaveSnapshot wrote.
@@ -48,16 +47,16 @@ type snapshotResponse struct {
 var SnapshotTask = host.Task[snapshotRequest, snapshotResponse]{Name: "read-snapshot", Run: readCommittedSnapshot}
 
 func readCommittedSnapshot(_ context.Context, local *host.Local, request snapshotRequest) (response snapshotResponse, err error) {
-	dataDirectory, err := local.GetDataDirectory(request.Name)
+	disk, err := local.InspectDisk(request.Name)
 	if err != nil {
 		return response, err
 	}
 	if response.AcceptedHeight = request.AcceptedHeight; response.AcceptedHeight == 0 {
-		if response.AcceptedHeight, _, err = store.ReadHead(dataDirectory); err != nil {
+		if response.AcceptedHeight, _, err = disk.ReadHead(); err != nil {
 			return response, err
 		}
 	}
-	paths, err := snapshot.ListFiles(dataDirectory)
+	paths, err := disk.ListSnapshotFiles()
 	for _, path := range paths {
 		manifest, readErr := snapshot.ReadFileManifest(vfs.OS{}, path)
 		if readErr == nil && manifest.Height%max(request.SnapshotStep, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {

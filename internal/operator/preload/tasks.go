@@ -68,8 +68,8 @@ type WriteFunc func(staged *store.Store, genesis *chain.Genesis) error
 func Stage(ctx context.Context, local *host.Local, sourceName string, neededBytes int64, write WriteFunc) (response Staged, err error) {
 	staging := getStagingPath(local)
 	// The node's lock also serializes this call with a canceled one that has not returned yet.
-	err = local.RunWhileStopped(ctx, sourceName, func(dataDirectory string) error {
-		height, _, err := store.ReadHead(dataDirectory)
+	err = local.RunWhileStopped(ctx, sourceName, func(disk host.StoppedDisk) error {
+		height, _, err := disk.ReadHead()
 		// Once a node has received the staged chain, the others must get the same one.
 		switch response.IsResumed = height > 0; {
 		case err != nil:
@@ -169,22 +169,22 @@ func installHead(ctx context.Context, local *host.Local, request installRequest)
 	if err != nil {
 		return struct{}{}, err
 	}
-	installHistory := history.Link // The staging directory is deleted afterwards, so one node can take its files.
+	installHistory := host.StoppedDisk.LinkHistory // The staging directory is deleted afterwards, so one node can take its files.
 	for _, node := range request.Nodes {
-		err := local.RunWhileStopped(ctx, node.Name, func(dataDirectory string) error {
-			switch height, id, err := store.ReadHead(dataDirectory); {
+		err := local.RunWhileStopped(ctx, node.Name, func(disk host.StoppedDisk) error {
+			switch height, id, err := disk.ReadHead(); {
 			case err != nil:
 				return err
 			case height > 0 && id != manifest.BlockID && id != tail[len(tail)-1].ID:
 				return fmt.Errorf("it holds another chain, which ends with block %d (%s)", height, id)
 			}
 			// Committing the tail twice is harmless: a replay skips heights that it has accepted.
-			err := store.Use(dataDirectory, store.Options{Files: local.Environment.Files, Archive: true}, func(target *store.Store) error {
+			err := disk.UseNewStore(func(target *store.Store) error {
 				return StoreHead(target, encodedState, tail)
 			})
 			if err == nil && node.Archive && request.LinksHistory {
-				err = installHistory(getStagingPath(local), dataDirectory)
-				installHistory = history.Copy
+				err = installHistory(disk, getStagingPath(local))
+				installHistory = host.StoppedDisk.CopyHistory
 			}
 			return err
 		})

@@ -33,8 +33,8 @@ var announceTask = host.Task[announcement, struct{}]{Name: "recovery-announce", 
 	if request.HeadID.IsZero() { // The record is outside the data directory.
 		return struct{}{}, local.RunWithoutData(ctx, request.Name, recordEpoch)
 	}
-	return struct{}{}, local.RunWhileStopped(ctx, request.Name, func(string) error {
-		if err := useNodeDisk(local, request.Name, func(disk *Disk) error { return disk.checkHead(request.HeadID) }); err != nil {
+	return struct{}{}, local.RunWhileStopped(ctx, request.Name, func(stopped host.StoppedDisk) error {
+		if err := useNodeDisk(stoppedNode{local, stopped, request.Name}, func(disk *Disk) error { return disk.checkHead(request.HeadID) }); err != nil {
 			return err
 		}
 		return recordEpoch()

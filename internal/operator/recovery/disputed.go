@@ -4,13 +4,12 @@ import (
 	"context"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storedstate"
 )
 
 // heardSequencesTask returns the highest vote sequence that a node has heard from each key, in the epoch of the request's Head.
-var heardSequencesTask = newStoreTask("recovery-heard-sequences", func(opened *store.Store, _ *host.Local, request diskRequest) (map[chain.ValidatorID]uint64, error) {
+var heardSequencesTask = newStoreTask("recovery-heard-sequences", func(opened *store.Store, _ stoppedNode, request diskRequest) (map[chain.ValidatorID]uint64, error) {
 	receipts, err := storedstate.ReadReceipts(opened)
 	sequences := map[chain.ValidatorID]uint64{}
 	for _, receipt := range receipts {

@@ -14,7 +14,7 @@ import (
 
 func (n *testNetwork) CopyIntoGaps(_ context.Context, source, target string, minHeight uint64) error {
 	return n.useDisk(source, func(sourceDisk *Disk) error {
-		return useStore(testDirectory, store.Options{Files: n.files[target]}, func(opened *store.Store) error {
+		return store.Use(testDirectory, store.Options{Files: n.files[target], Archive: true, RepairLog: true}, func(opened *store.Store) error {
 			return history.CopyIntoGaps(minHeight, sourceDisk.store.History.ReadGapPart, opened.History.FillGapPart)
 		})
 	})

@@ -121,7 +121,7 @@ func (n *testNetwork) addRecord(index int, kind chain.RecordKind, ballot uint32,
 func (n *testNetwork) useDisk(name string, use func(*Disk) error) error {
 	n.diskMutex.Lock()
 	defer n.diskMutex.Unlock()
-	return useStore(testDirectory, store.Options{Files: n.files[name]}, func(opened *store.Store) error {
+	return store.Use(testDirectory, store.Options{Files: n.files[name], Archive: true, RepairLog: true}, func(opened *store.Store) error {
 		disk, err := LoadDisk(opened, n.genesis)
 		if err != nil {
 			return err

@@ -31,7 +31,7 @@ type releaseRequest struct {
 var (
 	// The agent's own binary may be the faulty release, so it executes no block.
 	tipTask = host.Task[releaseRequest, Tip]{Name: "recovery-tip", Run: func(ctx context.Context, local *host.Local, request releaseRequest) (tip Tip, err error) {
-		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
+		err = local.RunWhileStopped(ctx, request.Name, func(host.StoppedDisk) error {
 			return local.CallRelease(ctx, request.Release, []string{"recover", TipCommandName}, request, &tip)
 		})
 		return tip, err
@@ -52,7 +52,11 @@ func ServeTip(environment process.Environment, rootDirectory string, input io.Re
 		return fmt.Errorf("the request has format version %d, expected %d", request.Version, releaseRequestVersion)
 	}
 	local := host.NewLocal(host.Options{RootDirectory: rootDirectory, Environment: environment})
-	return useNodeDisk(local, request.Name, func(disk *Disk) error {
+	stopped, err := local.InspectStoppedDisk(request.Name)
+	if err != nil {
+		return err
+	}
+	return useNodeDisk(stoppedNode{local, stopped, request.Name}, func(disk *Disk) error {
 		accounts, err := local.ReadAccounts(disk.genesis)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/node/lineage"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/storage"
@@ -32,26 +29,26 @@ type diskRequest struct {
 
 var (
 	surveyTask = reportFullDisk(newDiskTask("recovery-survey", surveyNode))
-	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
+	blocksTask = newDiskTask("recovery-blocks", func(disk *Disk, _ stoppedNode, request diskRequest) ([][]byte, error) {
 		return disk.ListBlocks(request.Head, request.RecentHeight)
 	})
-	proofTask = newDiskTask("recovery-proof", func(disk *Disk, _ *host.Local, request diskRequest) (Proof, error) {
+	proofTask = newDiskTask("recovery-proof", func(disk *Disk, _ stoppedNode, request diskRequest) (Proof, error) {
 		return disk.ProveAncestors(request.Proof), nil
 	})
-	exportTask = newDiskTask("recovery-export", func(disk *Disk, _ *host.Local, request diskRequest) (Export, error) {
+	exportTask = newDiskTask("recovery-export", func(disk *Disk, _ stoppedNode, request diskRequest) (Export, error) {
 		return disk.ExportPart(request.Head, request.RecentHeight)
 	})
-	importTask = newStoreTask("recovery-import", func(opened *store.Store, _ *host.Local, request diskRequest) (struct{}, error) {
+	importTask = newStoreTask("recovery-import", func(opened *store.Store, _ stoppedNode, request diskRequest) (struct{}, error) {
 		return struct{}{}, importPart(opened, request.Part)
 	})
-	lockedBlockTask = newDiskTask("recovery-locked-block", func(disk *Disk, _ *host.Local, request diskRequest) ([]byte, error) {
+	lockedBlockTask = newDiskTask("recovery-locked-block", func(disk *Disk, _ stoppedNode, request diskRequest) ([]byte, error) {
 		return disk.GetLockedBlock(request.BlockID)
 	})
-	recentBlocksTask = newDiskTask("recovery-recent-blocks", func(disk *Disk, _ *host.Local, request diskRequest) ([][]byte, error) {
+	recentBlocksTask = newDiskTask("recovery-recent-blocks", func(disk *Disk, _ stoppedNode, request diskRequest) ([][]byte, error) {
 		return disk.ListRecentBlocks(request.RecentHeight)
 	})
-	acceptTask = newDiskTask("recovery-accept", func(disk *Disk, local *host.Local, request diskRequest) (struct{}, error) {
-		return struct{}{}, acceptOnNode(disk, local, request)
+	acceptTask = newDiskTask("recovery-accept", func(disk *Disk, node stoppedNode, request diskRequest) (struct{}, error) {
+		return struct{}{}, acceptOnNode(disk, node, request)
 	})
 )
 
@@ -81,14 +78,13 @@ func reportFullDisk(task host.Task[diskRequest, Survey]) host.Task[diskRequest, 
 }
 
 // surveyNode adds to the Survey of disk what its host knows.
-func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, error) {
+func surveyNode(disk *Disk, node stoppedNode, _ diskRequest) (Survey, error) {
 	survey, surveyErr := disk.TakeSurvey()
-	epochs, lineageErr := local.OpenLineage(request.Name)
-	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
-	if err := errors.Join(surveyErr, lineageErr, directoryErr); err != nil {
+	epochs, lineageErr := node.host.OpenLineage(node.name)
+	if err := errors.Join(surveyErr, lineageErr); err != nil {
 		return Survey{}, err
 	}
-	if verdict := lineage.ReadVerdict(dataDirectory); verdict != nil && verdict.Epoch >= survey.Epoch {
+	if verdict := node.disk.ReadVerdict(); verdict != nil && verdict.Epoch >= survey.Epoch {
 		survey.VerdictEpoch, survey.KnownEpoch = &verdict.Epoch, max(survey.KnownEpoch, verdict.Epoch)
 	}
 	record := epochs.GetRecord()
@@ -97,11 +93,10 @@ func surveyNode(disk *Disk, local *host.Local, request diskRequest) (Survey, err
 }
 
 // acceptOnNode refuses the blocks of a Plan that another recovery has superseded.
-func acceptOnNode(disk *Disk, local *host.Local, request diskRequest) error {
+func acceptOnNode(disk *Disk, node stoppedNode, request diskRequest) error {
 	blocks, decodeErr := chain.DecodeBlocks(request.Blocks)
-	epochs, lineageErr := local.OpenLineage(request.Name)
-	dataDirectory, directoryErr := local.GetDataDirectory(request.Name)
-	if err := errors.Join(decodeErr, lineageErr, directoryErr); err != nil {
+	epochs, lineageErr := node.host.OpenLineage(node.name)
+	if err := errors.Join(decodeErr, lineageErr); err != nil {
 		return err
 	}
 	if request.PlanEpoch != nil {
@@ -112,15 +107,23 @@ func acceptOnNode(disk *Disk, local *host.Local, request diskRequest) error {
 	if err := disk.AcceptBlocks(blocks); err != nil || request.PlanEpoch == nil {
 		return err
 	}
-	return lineage.RemoveVerdict(local.Environment.Files, dataDirectory) // A survivor's chain is the network's.
+	return node.disk.RemoveVerdict() // A survivor's chain is the network's.
+}
+
+// stoppedNode is a node that cannot start, on its own host.
+type stoppedNode struct {
+	host *host.Local
+	disk host.StoppedDisk
+	name string
 }
 
 // newStoreTask returns a task that calls run with the Store of a node, which cannot start meanwhile.
-func newStoreTask[Response any](name string, run func(*store.Store, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
+func newStoreTask[Response any](name string, run func(*store.Store, stoppedNode, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
 	return host.Task[diskRequest, Response]{Name: name, Run: func(ctx context.Context, local *host.Local, request diskRequest) (response Response, err error) {
-		err = local.RunWhileStopped(ctx, request.Name, func(string) error {
-			return useNodeStore(local, request.Name, func(opened *store.Store) (err error) {
-				response, err = run(opened, local, request)
+		err = local.RunWhileStopped(ctx, request.Name, func(disk host.StoppedDisk) error {
+			node := stoppedNode{local, disk, request.Name}
+			return useNodeStore(node, func(opened *store.Store) (err error) {
+				response, err = run(opened, node, request)
 				return err
 			})
 		})
@@ -129,13 +132,13 @@ func newStoreTask[Response any](name string, run func(*store.Store, *host.Local,
 }
 
 // newDiskTask is newStoreTask for the node's Disk.
-func newDiskTask[Response any](name string, run func(*Disk, *host.Local, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
-	return newStoreTask(name, func(opened *store.Store, local *host.Local, request diskRequest) (response Response, err error) {
-		disk, err := loadNodeDisk(local, opened)
+func newDiskTask[Response any](name string, run func(*Disk, stoppedNode, diskRequest) (Response, error)) host.Task[diskRequest, Response] {
+	return newStoreTask(name, func(opened *store.Store, node stoppedNode, request diskRequest) (response Response, err error) {
+		disk, err := loadNodeDisk(node.host, opened)
 		if err != nil {
 			return response, err
 		}
-		return run(disk, local, request)
+		return run(disk, node, request)
 	})
 }
 
@@ -148,9 +151,9 @@ func loadNodeDisk(local *host.Local, opened *store.Store) (*Disk, error) {
 }
 
 // useNodeDisk is useNodeStore for the node's Disk.
-func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
-	return useNodeStore(local, name, func(opened *store.Store) error {
-		disk, err := loadNodeDisk(local, opened)
+func useNodeDisk(node stoppedNode, use func(*Disk) error) error {
+	return useNodeStore(node, func(opened *store.Store) error {
+		disk, err := loadNodeDisk(node.host, opened)
 		if err != nil {
 			return err
 		}
@@ -159,13 +162,12 @@ func useNodeDisk(local *host.Local, name string, use func(*Disk) error) error {
 }
 
 // useNodeStore opens the Store of a stopped node. An old disk gets a new key, as it would at a start.
-func useNodeStore(local *host.Local, name string, use func(*store.Store) error) error {
-	epochs, lineageErr := local.OpenLineage(name)
-	dataDirectory, directoryErr := local.GetDataDirectory(name)
-	if err := cmp.Or(directoryErr, lineageErr); err != nil {
+func useNodeStore(node stoppedNode, use func(*store.Store) error) error {
+	epochs, err := node.host.OpenLineage(node.name)
+	if err != nil {
 		return err
 	}
-	return useStore(dataDirectory, store.Options{Files: local.Environment.Files, MarkDirectory: nodeconfig.FormatMarkDirectory(local.GetGenesisDirectory(), name)}, func(opened *store.Store) error {
+	return node.disk.UseStore(func(opened *store.Store) error {
 		if epochs.IsRetired(opened.GetIdentity()) {
 			if _, err := opened.Log.ReplaceIdentity(); err != nil {
 				return err
@@ -173,12 +175,6 @@ func useNodeStore(local *host.Local, name string, use func(*store.Store) error) 
 		}
 		return use(opened)
 	})
-}
-
-// useStore opens a data directory as its node would, except that it prunes no history.
-func useStore(dataDirectory string, options store.Options, use func(*store.Store) error) error {
-	options.Archive, options.RepairLog = true, true
-	return store.Use(dataDirectory, options, use)
 }
 
 // copyHostSeparator joins a node's name and a host's address into the disk name of an unlisted copy. No node's name contains it.

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -39,12 +37,12 @@ type addressBook struct {
 
 var peersTask = host.Task[string, addressBook]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) (addressBook, error) {
 	genesisHash, hashErr := local.GetGenesisHash()
-	dataDirectory, directoryErr := local.GetDataDirectory(name)
+	disk, diskErr := local.InspectDisk(name)
 	epochs, lineageErr := local.OpenLineage(name)
-	if err := errors.Join(hashErr, directoryErr, lineageErr); err != nil {
+	if err := errors.Join(hashErr, diskErr, lineageErr); err != nil {
 		return addressBook{}, err
 	}
-	peers, _ := p2p.ReadPeerFile(filepath.Join(dataDirectory, nodeconfig.PeerFileName), genesisHash) // A wiped node has none.
+	peers, _ := disk.ReadPeers(genesisHash) // A wiped node has none.
 	return addressBook{peers, epochs.GetRecord().Members}, nil
 }}
 

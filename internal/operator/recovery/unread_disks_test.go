@@ -49,7 +49,7 @@ func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
 	nodeDirectory := filepath.Join(rootDirectory, "nodes", "n0")
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Join(nodeDirectory, "data"), 0o700),
 		statefile.WriteJSON(vfs.OS{}, filepath.Join(nodeDirectory, "record.json"), map[string]any{"version": 1, "name": "n0", "instance": chain.NewInstanceID()})))
-	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(string) error { return nil }), "may be unmounted")
+	require.ErrorContains(t, local.RunWhileStopped(t.Context(), "n0", func(host.StoppedDisk) error { return nil }), "may be unmounted")
 
 	_, err := announceTask.Call(t.Context(), local, announcement{Name: "n0", Start: lineage.Start{Epoch: 1, Height: 5}})
 	require.NoError(t, err)

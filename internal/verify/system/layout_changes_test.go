@@ -39,9 +39,7 @@ func (w *world) runWhileOff(change func() error, hosts ...*computer) {
 	for _, host := range hosts {
 		host.heldOffCount.Add(-1)
 	}
-	w.waitUntil(resumeTimeout, func() bool {
-		return !slices.ContainsFunc(hosts, func(host *computer) bool { return findAgent(host) == nil })
-	})
+	w.waitForAgents(hosts)
 	w.sleep(time.Second)
 }
 

@@ -198,6 +198,12 @@ func (w *world) listRunningNodes() []*nodeProcess {
 	})
 }
 
+func (w *world) waitForAgents(hosts []*computer) {
+	w.waitUntil(resumeTimeout, func() bool {
+		return !slices.ContainsFunc(hosts, func(host *computer) bool { return findAgent(host) == nil })
+	})
+}
+
 func findAgent(host *computer) *machine.Process {
 	processes := host.ListProcesses()
 	if index := slices.IndexFunc(processes, func(candidate *machine.Process) bool { return candidate.Arguments[1] == "agent" }); index >= 0 {

@@ -118,9 +118,7 @@ func (w *world) restoreHealth() {
 		}
 		return
 	}
-	w.waitUntil(resumeTimeout, func() bool {
-		return !slices.ContainsFunc(w.listHosts(false), func(host *computer) bool { return findAgent(host) == nil })
-	})
+	w.waitForAgents(w.listHosts(false))
 	problem := errors.New("no remedy has run")
 	for round := 0; round < maxRemedyRounds && problem != nil && w.ctx.Err() == nil; round++ {
 		w.writeLine("test", "REMEDY round %d, because %v", round, problem)
@@ -327,6 +325,8 @@ func (w *world) checkDeletion() {
 	for _, target := range machines {
 		w.requireSuccess(statefile.Write(vfs.OS{}, filepath.Join(target.directory, "genesis", "notes.txt"), nil))
 	}
+	w.waitForAgents(w.listHosts(false)) // The command only reports an unreachable host whose nodes have drained.
+	w.sleep(time.Second)
 	w.requireCommand(w.operators[0], "down", "--delete")
 	w.sleep(stopCheckDelay)
 	if err := w.checkProcesses("no node", func(*nodeProcess) bool { return false }); err != nil {
