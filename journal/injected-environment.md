@@ -23,7 +23,7 @@ goroutine waits, but a goroutine in `epoll` never counts as waiting, and `CLOCK_
 Six real nodes with TLS, HTTP and files go through a partition, a restart and a join in 0.66 to 0.87 s (five runs, four cores).
 Runs are not deterministic, since the scheduler and the random sources are not seeded.
 
-Still on the operating system: `statefile`, the profiling port, the memory limit, and the operator's processes and locks.
+The profiling port and the memory limit stay on the operating system. For agents and commands, see [the system test](system-test.md).
 
 ## The storage packages
 

@@ -79,6 +79,7 @@ func formatProgress(progress client.SyncStatus, isArchive bool) string {
 // GroupOutliers returns the groups, largest first.
 func GroupOutliers(statuses []NodeStatus) []OutlierGroup {
 	groups, indexByCause := []OutlierGroup{}, map[string]int{}
+	hasDifferentFigures := map[int]bool{}
 	for _, status := range statuses {
 		reason := explainOutlier(status)
 		if reason == "" {
@@ -92,8 +93,8 @@ func GroupOutliers(statuses []NodeStatus) []OutlierGroup {
 		}
 		group := &groups[index]
 		group.Nodes = append(group.Nodes, status.Name)
-		if suffix := "; these are the figures of " + group.Nodes[0]; group.Reason != reason && !strings.HasSuffix(group.Reason, suffix) {
-			group.Reason += suffix
+		if group.Reason != reason && !hasDifferentFigures[index] {
+			group.Reason, hasDifferentFigures[index] = group.Reason+"; these are the figures of "+group.Nodes[0], true
 		}
 		group.Hosts, group.Sites = collections.AppendUnique(group.Hosts, status.Host), collections.AppendUnique(group.Sites, status.Site)
 	}

@@ -39,6 +39,8 @@ type layout struct {
 	retentionBytes, logSegmentBytes               int64
 	// storeCount history stores are directories that no fault hits. A single one is declared durable.
 	storeCount int
+	// signatureBudget is 0 for the default. A low one makes the validators rely on verdicts.
+	signatureBudget int
 }
 
 func drawLayout(random *rand.Rand) layout {
@@ -52,6 +54,7 @@ func drawLayout(random *rand.Rand) layout {
 	if drawn.archiveCount > 0 {
 		drawn.storeCount = drawElement(random, 0, 0, 0, 1, 2)
 	}
+	drawn.signatureBudget = drawElement(random, 0, 0, 1, 5)
 	return drawn
 }
 
@@ -257,6 +260,9 @@ func (w *world) createNetwork() {
 	}
 	for index := range w.storeCount {
 		arguments = append(arguments, "--history-store", ensureDirectory(filepath.Join(w.directory, fmt.Sprint("store", index))))
+	}
+	if w.signatureBudget > 0 {
+		arguments = append(arguments, "--signature-budget", fmt.Sprint(w.signatureBudget))
 	}
 	if w.storeCount == 1 {
 		arguments = append(arguments, "--durable-store")

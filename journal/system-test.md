@@ -1,0 +1,50 @@
+# The whole system in one process
+
+## Problem
+
+Most of the journal's bugs of storage, recovery and commands need two or three coincidences, such as an interrupted command, a
+second operator and an unmounted disk. The simulator has no disks and no commands. An end-to-end test has both, but tries one
+hand-written sequence in 5 to 60 s. The [random test of data loss](random-data-loss.md) draws sequences, but runs no nodes.
+
+## Options for the disks
+
+Nodes [already ran in virtual time](injected-environment.md). Agents and commands also start processes, hold file locks, and
+read files in hundreds of places.
+
+| Option | Result |
+| --- | --- |
+| An in-memory file system for every call | It must model links, locks, inode numbers and renames of directories, which are what those bugs were about. Not built |
+| Find the calling process from a goroutine's profiler labels | No signature changes, but it is hidden global state in production code. Not built |
+| Give each process its own alias of each path | Paths are stored in records and compared, so the aliases leak. Not built |
+| **Real files on `tmpfs`; only writes and locks pass through the process's `vfs.FileSystem`** | Chosen. A machine can fail, delay or undo any write, and the kernel supplies the semantics |
+
+The price is that a direct read never fails with an I/O error, and that a killed process can still read.
+
+A process is a set of goroutines with a `process.Environment`. Goroutines cannot be killed, so a kill closes the process's sockets,
+releases its locks and fails all its later effects. A pause blocks its effects, and its timers go on running.
+
+## Checks
+
+The test executes the chain with a ledger of its own, and compares every answer, read and statement with it. It reads from the
+disks which heights have a copy, and permits a loss only of those that a fault or a forced command has endangered. After each episode
+it applies only the remedies that the episode's faults justify, so a `recover` cannot hide a stall that nothing explains.
+`TestEachCheckCanFail` feeds each check a wrong record.
+
+## Result
+
+A seed takes about 5 s of one core. The first 700 runs found six bugs:
+
+| Bug | Fix |
+| --- | --- |
+| A history survey held a mutex while it waited for peers, so other callers could not time out | A semaphore |
+| An interrupted `restore` refused its own `--nodes` when repeated | It compares them with the stored ones |
+| `attach` erased the site of a node whose record was unavailable | It keeps what it cannot read |
+| `attach` lost the nodes of a concurrent `add` | It merges under the lock |
+| One flipped bit made a label name another network, which no command adopts | Labels have a checksum |
+| A host wrote a record into a node directory that had been deleted, and the node never started again | It writes no record without the directory |
+
+More failures were the test's own. Its checks were wrong to assume that a read's position never exceeds its height, that a log below
+the history counts as a copy, that a roster of three evicts a dead member, and that `down --delete` fails if a host of drained nodes is unreachable.
+
+Two cases are open, and lose nothing. `attach` in a new directory forgets the nodes of an emptied host. An agent on a reinstalled host
+with restored data adds no `default` release if it was given other releases first.
