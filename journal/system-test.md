@@ -37,7 +37,7 @@ A seed takes about 5 s of one core. The first 700 runs found six bugs:
 | Bug | Fix |
 | --- | --- |
 | A history survey held a mutex while it waited for peers, so other callers could not time out | A semaphore |
-| An interrupted `restore` refused its own `--nodes` when repeated | It compares them with the stored ones |
+| An interrupted `restore` refused its own `--nodes` when repeated | It counts the genesis nodes that it has yet to create |
 | `attach` erased the site of a node whose record was unavailable | It keeps what it cannot read |
 | `attach` lost the nodes of a concurrent `add` | It merges under the lock |
 | One flipped bit made a label name another network, which no command adopts | Labels have a checksum |
