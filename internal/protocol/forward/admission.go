@@ -87,7 +87,7 @@ func (f *Forwarder) isCongested() bool {
 	tip := f.chain.GetTip()
 	delay := f.step.Now - max(tip.ArrivedAt, f.admission.hadRoomAt)
 	if tip.GetHeader().UndecidedTransfers >= minCongestingCount {
-		delay = max(delay, f.chain.GetDecisionTime())
+		delay = max(delay, f.chain.GetDecisionTime()/2) // The proposer leaves a backlog before decisions get that slow.
 	}
 	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
 }

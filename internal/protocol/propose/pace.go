@@ -30,6 +30,9 @@ const (
 	intervalRise, intervalFall                 = 4 * time.Millisecond, 2 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
+	// The target time of a decision is unsaturatedFactor times longer while no machine is saturated. The factor falls to 0
+	// as the share of saturated ones rises to saturatedShare, so it passes 1 beyond a sick fifth.
+	unsaturatedFactor, saturatedShare = 1.5, 0.75
 	// For catchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
 	catchUpTime = 1750 * time.Millisecond
 	// From deepRosterSize on, the relay has two more hops, which take deepRelayTime for a large block without any queue.
@@ -116,7 +119,11 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 	if p.peers.GetSpan().Size >= deepRosterSize {
 		targetTime += deepRelayTime
 	}
-	scale := math.Pow(float64(targetTime)/float64(decisionTime), 1.5)
+	ratio := float64(targetTime) / float64(decisionTime)
+	scale := math.Pow(ratio, 1.5)
+	// While cores are free, slow links or a few slow validators delay decisions, which a smaller window would not
+	// speed up. So it then aims at a longer time, in proportion, which cannot overshoot.
+	scale = max(scale, unsaturatedFactor*ratio*(1-p.peers.GetLoadShare(liveness.FullLoad)/saturatedShare))
 	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), float64(p.getMaxWindow()))), true
 }
 

@@ -2,6 +2,7 @@ package propose
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -35,9 +36,9 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 	}{
 		{150 * time.Millisecond, 1000, 52, 8709},
 		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
-		{400 * time.Millisecond, 1000, 87, 2000},
-		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 5000 - chain.DefaultBlockTransfers},
-		{1600 * time.Millisecond, 1000, 137, 5000/8 - 1000},
+		{400 * time.Millisecond, 1000, 87, 3000},
+		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 7500 - chain.DefaultBlockTransfers},
+		{1600 * time.Millisecond, 1000, 137, 750},
 	} {
 		v, p := newPacedProposer(t)
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 5000})}))
@@ -45,6 +46,19 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		v.PassTime(test.decisionTime, 9)
 		require.EqualValues(t, test.expectedIntervalMs, p.getIntervalMs(tip))
 		require.Equal(t, test.expectedTarget, p.getTargetSize())
+	}
+}
+
+func TestSlowDecisionsShrinkTheWindowOnlyOnSaturatedMachines(t *testing.T) {
+	for saturatedCount, expectedWindow := range map[int]int{0: 3750, 9: 1767} {
+		v, p := newPacedProposer(t)
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 5000})}))
+		v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+		v.PassTime(800*time.Millisecond, 9)
+		heartbeat := binary.BigEndian.AppendUint16(nil, 200*liveness.BeatIncrement+uint16(liveness.FullLoad))
+		v.Peers.MergeHeartbeats(append([]byte{0, 0}, bytes.Repeat(heartbeat, saturatedCount)...))
+		window, _ := p.estimateWindow()
+		require.Equal(t, expectedWindow, window, "the cap on undecided transfers is twice this")
 	}
 }
 
