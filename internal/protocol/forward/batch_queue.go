@@ -83,8 +83,8 @@ type batchQueue struct {
 	included          []includedBatches
 	// limits follow the size of the last selection.
 	limits [classCount]int
-	// proposedAt is the last time at which the node was a proposer. It passes batches to its successor until relaysUntil.
-	proposedAt, relaysUntil time.Duration
+	// A former proposer passes batches to its successor until relaysUntil.
+	relaysUntil time.Duration
 }
 
 func (q *batchQueue) countUnverified() int {
@@ -140,7 +140,7 @@ func (f *Forwarder) confirmBatches(invalidIndexes []int) {
 		batchOffset := offset
 		offset += len(batch.Transfers)
 		for _, index := range slices.Backward(invalidIndexes[first:end]) {
-			batch.Batch = chain.Batch{Transfers: slices.Delete(batch.Transfers, index-batchOffset, index-batchOffset+1)}
+			batch.Batch = chain.Batch{Transfers: slices.Delete(slices.Clone(batch.Transfers), index-batchOffset, index-batchOffset+1)}
 		}
 		switch {
 		case len(batch.Transfers) == 0:
@@ -199,14 +199,30 @@ func (q *batchQueue) commitBatches(accepted *consensus.Node) {
 	})
 }
 
-// followOwnRole drops the batches of a node that has long been no proposer. Their collectors have sent them to its successor.
-func (f *Forwarder) followOwnRole() {
-	f.releaseRegathered()
-	switch q := &f.batches; {
-	case f.isProposer():
-		q.proposedAt = f.step.Now
-	case f.step.Now-q.proposedAt > mempool.OverdueAge:
-		q.unverified, q.ready, q.included = [classCount]batchList{}, [classCount]batchList{}, nil
+// dropOldBatches drops the old batches of a node that is no proposer. Their collectors still hold them.
+func (f *Forwarder) dropOldBatches() {
+	q := &f.batches
+	if f.needsBatches() {
+		return
+	}
+	for class := range classCount {
+		for _, list := range [...]*batchList{&q.unverified[class], &q.ready[class]} {
+			for len(list.batches) > 0 && f.step.Now-list.batches[0].addedAt > mempool.OverdueAge {
+				list.pop()
+			}
+		}
+	}
+}
+
+// detourBatch takes a batch that has reached a backup or a former proposer. The node passes it on, and keeps it whole in
+// case it proposes next. In the pool its transfers would lose their verdicts, and every validator would verify them.
+func (f *Forwarder) detourBatch(batch *message.Transfers) {
+	if f.admitBatch(batch, false); batch.Stamp == 0 {
+		return
+	}
+	if f.sendCopies(*batch, f.proposers, 0); f.step.Now >= f.batches.relaysUntil {
+		// One transfer gives the backup the work for which it expects a block.
+		f.admitTransfers(&message.Transfers{Transfers: batch.Transfers[:1], Ages: batch.Ages[:1]}, false)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/protocol/verification"
 )
 
@@ -224,11 +225,24 @@ func TestProposerPassesItsBatchesToItsSuccessor(t *testing.T) {
 
 // newHolderOverBudget returns a holder whose batches need verdicts.
 func newHolderOverBudget(t *testing.T, v *parttest.Validator) *holder {
-	authority := &verdict.Authority{Key: verdict.DeriveKey(nil), Machine: 1, PublicKeys: make(chain.Accounts, parttest.AccountCount*chain.AccountSize)}
+	authority := &verdict.Authority{Key: verdict.DeriveKey(nil), Machine: uint64(v.Self.ID), PublicKeys: make(chain.Accounts, parttest.AccountCount*chain.AccountSize)}
 	verifier := verification.New(v.Context, v.Chain, v.Peers, authority)
 	verifier.Gather(make([]chain.Transfer, v.Parameters.SignatureBudget))
 	require.True(t, verifier.IsOverBudget())
 	return &holder{Validator: v, Forwarder: forward.New(v.Context, v.Chain, v.Peers, verifier)}
+}
+
+func TestBackupKeepsABatchWithVerdictsWholeAndPassesItOn(t *testing.T) {
+	h := newHolder(parttest.New(t, 9))
+	h.Step()
+	batch := chain.Batch{Transfers: h.newTransfers(100), Verdicts: []chain.Verdict{{Machine: 1}}}
+	h.ReceiveTransfers(1, &message.Transfers{Stamp: 1, IsBatch: true, Transfers: batch.Transfers, Verdicts: batch.Verdicts, Ages: make([]time.Duration, 100)})
+	sent := h.run(50*time.Millisecond, nil)
+	require.True(t, slices.ContainsFunc(sent, func(copied sentBatch) bool { return len(copied.Ages) == 100 && len(copied.Verdicts) == 1 }))
+	_, hasWork := h.GetWork()
+	require.True(t, hasWork)
+	block, _ := h.proposeOn(h.Chain.GetTip(), 0)
+	require.Equal(t, []chain.Part{{Count: 100, Verdicts: batch.Verdicts}}, block.Parts)
 }
 
 func TestProposerOverBudgetProposesItsOwnRunAtTheGapLimit(t *testing.T) {
@@ -241,4 +255,38 @@ func TestProposerOverBudgetProposesItsOwnRunAtTheGapLimit(t *testing.T) {
 	block, selection := h.proposeOn(h.Chain.GetTip(), 0)
 	require.Len(t, selection.Batches, 1)
 	require.Len(t, block.Transfers, runLength+1)
+}
+
+func TestLostBatchIsSentAgainWithItsVerdicts(t *testing.T) {
+	for name, hasNewProposer := range map[string]bool{"after a timeout": false, "to a new proposer": true} {
+		t.Run(name, func(t *testing.T) {
+			v, profiles := parttest.New(t, 9), step.Profiles{}
+			for id := range chain.ValidatorID(9) {
+				profiles[id+1] = step.Profile{Machine: step.MachineID(id + 1), Build: verdict.DeriveKey(nil).GetBuild()}
+			}
+			v.Peers.SetProfiles(profiles)
+			v.Peers.Refresh()
+			h := newHolderOverBudget(t, v)
+			h.submit(100, 50, 0)
+			runUntilBatch := func() sentBatch {
+				for range 200 {
+					for _, batch := range h.run(5*time.Millisecond, func(sentBatch, *message.Ack) bool { return hasNewProposer }) {
+						if batch.IsBatch {
+							return batch
+						}
+					}
+				}
+				require.FailNow(t, "no batch was sent")
+				return sentBatch{}
+			}
+			first, issuedCount := runUntilBatch(), h.Counters.IssuedVerdicts
+			require.NotEmpty(t, first.Verdicts)
+			if hasNewProposer {
+				h.attachBlock(h.BuildBlock(h.Chain.GetTip(), chain.Header{Successor: h.Peers.GetID(h.Peers.GetRoles().Backups[0])}))
+				h.Peers.Refresh()
+			}
+			second := runUntilBatch()
+			require.Equal(t, []any{first.Transfers.Transfers, first.Verdicts, issuedCount}, []any{second.Transfers.Transfers, second.Verdicts, h.Counters.IssuedVerdicts})
+		})
+	}
 }

@@ -44,12 +44,7 @@ func (f *Forwarder) getAllowance(l *link, class ageClass) int {
 	if l.windows[class] == 0 {
 		return math.MaxInt
 	}
-	unackedCount := 0
-	for _, sent := range l.unacked {
-		if sent.class == class {
-			unackedCount += len(sent.entries)
-		}
-	}
+	unackedCount := l.countUnacked(class)
 	for _, batch := range l.sealed {
 		if batch.class == class {
 			unackedCount += len(batch.entries)
@@ -62,4 +57,13 @@ func (f *Forwarder) getAllowance(l *link, class ageClass) int {
 		return message.TransfersPerDatagram
 	}
 	return 0
+}
+
+func (l *link) countUnacked(class ageClass) (count int) {
+	for _, sent := range l.unacked {
+		if sent.class == class {
+			count += len(sent.entries)
+		}
+	}
+	return count
 }

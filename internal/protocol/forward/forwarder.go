@@ -214,7 +214,8 @@ func (f *Forwarder) expireTransfers(key chain.NonceKey) {
 // Step sends what is due.
 func (f *Forwarder) Step() {
 	f.followProposers()
-	f.followOwnRole()
+	f.releaseRegathered()
+	f.dropOldBatches()
 	for _, l := range [...]*link{&f.pending, &f.pool} {
 		f.expirePackets(l)
 		f.checkEntries(l)

@@ -54,7 +54,8 @@ type seal struct {
 func (f *Forwarder) awaitSeal() (flags chain.BlockFlags, hasEnded bool) {
 	box, timing := &f.inbox, &f.step.Timing
 	if !box.seal.isSet {
-		box.seal = seal{isSet: true, needsBatch: f.countUnflushed() > 0, awaitsBatch: f.isVerifying(), deadline: f.step.Now + timing.MaxSealWait}
+		box.seal = seal{isSet: true, awaitsBatch: f.isVerifying(), deadline: f.step.Now + timing.MaxSealWait}
+		box.seal.needsBatch = f.countUnflushed() > 0
 		f.requestVerification()
 	}
 	if flags = box.seal.flags; box.seal.needsBatch || box.seal.awaitsBatch {
@@ -70,10 +71,13 @@ func (f *Forwarder) awaitSeal() (flags chain.BlockFlags, hasEnded bool) {
 
 func (b *inbox) countTransfers() int { return len(b.recent) + len(b.overdue) + len(b.verifying) }
 
+// needsBatches reports whether the node is a proposer, or a backup that is stepping in.
+func (f *Forwarder) needsBatches() bool { return f.isProposer() || f.inbox.seal.isSet }
+
 // countUnflushed returns the number of transfers that the node needs verified, and has not yet given to the driver.
 func (f *Forwarder) countUnflushed() int {
 	count := len(f.inbox.recent) + len(f.inbox.overdue)
-	if f.isProposer() {
+	if f.needsBatches() {
 		count += f.batches.countUnverified()
 	}
 	return count
@@ -93,7 +97,7 @@ func (f *Forwarder) CountUnverified() int {
 func (f *Forwarder) flushInbox(size int) {
 	box, q := &f.inbox, &f.batches
 	recentCount := min(len(box.recent), maxBatchSize)
-	if f.isProposer() {
+	if f.needsBatches() {
 		q.unverified[recentClass].moveTo(&q.verifying, maxBatchSize, math.MaxInt)
 		q.unverified[overdueClass].moveTo(&q.verifying, size-recentCount, math.MaxInt)
 	}
@@ -127,9 +131,9 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 	switch isBatch := batch.IsBatch && len(batch.Transfers) > 0; {
 	case isBatch && f.isProposer():
 		ack = f.admitBatch(batch, false)
-	case isBatch && batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil:
+	case isBatch && (len(batch.Verdicts) > 0 || batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil):
 		ack = f.newAck(batch)
-		f.sendCopies(*batch, f.proposers, 0)
+		f.detourBatch(batch)
 	default:
 		ack = f.admitTransfers(batch, false)
 	}

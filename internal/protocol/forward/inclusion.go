@@ -64,7 +64,7 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 // checkEntries acts on the taken transfers that should be in a block by now.
 func (f *Forwarder) checkEntries(l *link) {
 	if l.Len() == 0 {
-		f.hasWork, l.unackedSince, l.checks, l.unproposed = f.hasWork && l != &f.pool, 0, nil, nil
+		f.hasWork, l.unackedSince, l.checks, l.unproposed, l.reusable = f.hasWork && l != &f.pool, 0, nil, nil, nil
 		return
 	}
 	if !f.step.AwaitDeadline(l.nextCheckAt) {

@@ -36,9 +36,10 @@ type packet struct {
 type link struct {
 	*mempool.Queue
 	// sealed batches wait for their verdicts, and unacked ones for their acknowledgement.
-	sealed  []sealedBatch
-	unacked []packet
-	sentAt  time.Duration
+	// reusable are the recent batches that were sent with verdicts.
+	sealed, reusable []*sealedBatch
+	unacked          []packet
+	sentAt           time.Duration
 	// windows cap the unacknowledged transfers of each class, unless they are 0. The last one was sent at classSentAt.
 	windows     [classCount]int
 	classSentAt [classCount]time.Duration
@@ -99,7 +100,8 @@ func (f *Forwarder) followProposers() {
 	}
 	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt, f.pool.nextSendAt = nil, 0, 0, 0, 0
 	f.dropStreams(f.peers.GetNextRoles())
-	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !f.isSealed(route) }) // A sealed batch takes the new route.
+	f.resealBatches(func(*sealedBatch) bool { return true })
+	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !isSealed(route) }) // A sealed batch takes the new route.
 	f.relayBatches()
 }
 
@@ -356,7 +358,7 @@ func (f *Forwarder) buildBatch(entries []*mempool.Entry, stamp uint64) message.T
 
 func (f *Forwarder) noteSent(entries []*mempool.Entry, to chain.ValidatorID, stamp uint64) {
 	for _, entry := range entries {
-		entry.Route.IsBatched, entry.Route.CheckID = false, 0
+		entry.Route.BatchID, entry.Route.CheckID = 0, 0
 		entry.Route.To, entry.Route.Stamp, entry.Route.SentAt, entry.Route.CheckAt = to, stamp, f.step.Now, never
 	}
 }
@@ -428,6 +430,7 @@ func (f *Forwarder) expirePackets(l *link) {
 			f.peers.NoteMissingAck(sent.to)
 			f.datagramLimits.noteTimeout(f.step.Now, sent)
 		}
+		f.resealBatches(func(batch *sealedBatch) bool { return batch.stamp == sent.stamp })
 		for _, entry := range sent.entries {
 			if entry.Route.Stamp == sent.stamp {
 				l.Requeue(f.step.Now, entry)

@@ -5,19 +5,24 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/verification"
 )
 
-// sealedBatch is a batch of the pool whose transfers are fixed, and which waits for its verdicts.
+// sealedBatch is a batch of the pool whose transfers are fixed.
 type sealedBatch struct {
 	class     ageClass
 	entries   []*mempool.Entry
 	transfers []chain.Transfer
+	// gathering is nil once the batch has all the verdicts that it will get.
 	gathering *verification.Gathering
-	// The entries have stamp in their Route, unless they have left the batch.
-	stamp uint64
+	verdicts  []chain.Verdict
+	// id is the BatchID of the entries that have not left the batch, and their Stamp until it is sent in the packet stamp.
+	id, stamp uint64
+	// bornAt is that of its youngest transfer.
+	bornAt, sentAt time.Duration
 }
 
 // getSealInterval returns the least time between two batches that are not full. Verdicts cost four messages for each.
@@ -47,10 +52,10 @@ func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStrea
 	if len(entries) == 0 {
 		return
 	}
-	batch := sealedBatch{class: class, entries: entries, transfers: make([]chain.Transfer, len(entries)), stamp: f.step.NewStamp()}
-	f.noteSent(entries, f.step.Self.ID, batch.stamp)
+	batch := &sealedBatch{class: class, entries: entries, transfers: make([]chain.Transfer, len(entries)), id: f.step.NewStamp(), bornAt: entries[0].BornAt}
+	f.noteSent(entries, f.step.Self.ID, batch.id)
 	for index, entry := range entries {
-		batch.transfers[index], entry.Route.IsBatched = entry.Transfer, true
+		batch.transfers[index], batch.bornAt, entry.Route.BatchID = entry.Transfer, max(batch.bornAt, entry.BornAt), batch.id
 	}
 	if hasStream {
 		batch.gathering = f.verifier.Gather(batch.transfers)
@@ -58,20 +63,49 @@ func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStrea
 	f.pool.sealed, f.pool.classSentAt[class] = append(f.pool.sealed, batch), f.step.Now
 }
 
-func (f *Forwarder) isSealed(route *mempool.Route) bool {
-	return route.IsBatched && route.To == f.step.Self.ID && route.Stamp != 0
+func isSealed(route *mempool.Route) bool { return route.BatchID != 0 && route.Stamp == route.BatchID }
+
+// resealBatches makes the reusable batches wait to be sent again for which isLost holds, if most of their transfers still
+// need a block. New batches would need new verdicts, just when a failure has made every collector resend.
+func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
+	l, tip := &f.pool, f.chain.GetTip()
+	l.reusable = slices.DeleteFunc(l.reusable, func(batch *sealedBatch) bool {
+		if !isLost(batch) {
+			return false
+		}
+		needed := slices.DeleteFunc(slices.Clone(batch.entries), func(entry *mempool.Entry) bool {
+			return !entry.IsTaken() || entry.Route.BatchID != batch.id || f.getEntryState(tip, entry) != ledger.NonceUnused
+		})
+		if 2*len(needed) > len(batch.entries) && getAgeClass(f.step.Now-batch.bornAt) == batch.class {
+			f.noteSent(needed, f.step.Self.ID, batch.id)
+			for _, entry := range needed {
+				entry.Route.BatchID, entry.Route.PromisedHeight = batch.id, 0
+			}
+			l.sealed = append(l.sealed, batch)
+			f.step.Counters.ResentTransfers += uint64(len(needed))
+		}
+		return true
+	})
 }
 
-// sendSealed sends each batch that has its verdicts to one peer, which may be this node, and copies of it to others.
+// sendSealed sends the batches that have their verdicts to one peer, which may be this node, and copies of them to others.
 // A racer also queues its own batches.
 func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID) {
 	l := &f.pool
-	l.sealed = slices.DeleteFunc(l.sealed, func(sealed sealedBatch) bool {
-		verdicts, isDone := sealed.gathering.Poll()
-		if !isDone {
+	l.sealed = slices.DeleteFunc(l.sealed, func(sealed *sealedBatch) bool {
+		if sealed.gathering != nil {
+			verdicts, isDone := sealed.gathering.Poll()
+			if !isDone {
+				return false
+			}
+			sealed.gathering, sealed.verdicts = nil, verdicts
+		}
+		// A batch that is sent again was not counted against the window.
+		if window := l.windows[sealed.class]; sealed.stamp != 0 && window != 0 && l.countUnacked(sealed.class) >= window {
 			return false
 		}
-		batch := message.Transfers{Stamp: f.step.NewStamp(), IsBatch: true, Verdicts: verdicts, Transfers: sealed.transfers, Ages: make([]time.Duration, len(sealed.entries))}
+		sealed.stamp = f.step.NewStamp()
+		batch := message.Transfers{Stamp: sealed.stamp, IsBatch: true, Verdicts: sealed.verdicts, Transfers: sealed.transfers, Ages: make([]time.Duration, len(sealed.entries))}
 		var ownAck message.Ack
 		for index, entry := range sealed.entries {
 			batch.Ages[index] = f.step.Now - entry.BornAt
@@ -80,9 +114,15 @@ func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID)
 			ownAck = f.admitBatch(&batch, true)
 		}
 		for _, entry := range sealed.entries {
-			if route := &entry.Route; route.Stamp == sealed.stamp {
-				route.To, route.Stamp, route.SentAt, route.IsBatched = to, batch.Stamp, f.step.Now, len(ownAck.Refused) == 0
+			if route := &entry.Route; route.Stamp == sealed.id {
+				if route.To, route.Stamp, route.SentAt = to, batch.Stamp, f.step.Now; len(ownAck.Refused) > 0 {
+					route.BatchID = 0
+				}
 			}
+		}
+		if len(sealed.verdicts) > 0 {
+			isOld := func(other *sealedBatch) bool { return f.step.Now-other.sentAt >= mempool.OverdueAge }
+			sealed.sentAt, l.reusable = f.step.Now, append(slices.DeleteFunc(l.reusable, isOld), sealed)
 		}
 		if to != f.step.Self.ID {
 			f.sendPacket(l, batch, sealed.entries, to, others)

@@ -71,8 +71,8 @@ type Route struct {
 	// AwaitsNonces says that it was set aside as outside its nonce window, and HasUsableNeighbor that
 	// a usable entry with a nonce next to its own has been taken. IsRefused says that the next hop had no room for it.
 	AwaitsNonces, HasUsableNeighbor, IsRefused bool
-	// IsBatched says that it was sent in a batch, of which a proposer keeps its own copy.
-	IsBatched bool
+	// BatchID, unless it is 0, names the batch that holds it. A proposer keeps its own copy of that.
+	BatchID uint64
 	// IsDisplaceable says that it was outside its nonce window when it was sent or acknowledged, so To may have dropped it.
 	IsDisplaceable bool
 }

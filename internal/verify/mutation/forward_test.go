@@ -16,7 +16,7 @@ var forwardBugs = []plantedBug{
 	},
 	{
 		"stepping in without the batches that were sent", "protocol/forward/selection.go",
-		"!route.IsBatched || !f.isProposer()", "!route.IsBatched",
+		"route.BatchID == 0 || !f.isProposer()", "route.BatchID == 0",
 		"protocol/forward", "TestBackupThatStepsInProposesTheBatchesThatItHasSent", "should have 10 item",
 	},
 }
