@@ -29,3 +29,8 @@ A profile of all machines in the collapse at 50,000/s showed two costs that one 
 the nonces of hot accounts took 15%: overload reorders them, which makes every validator's execution slower, which deepens the overload. The tunnel took 10%.
 
 The collapse's hop traces were lost, because I released the machines before checking that the operator's files had been copied.
+
+## Second round
+
+**Question.** The first round's collapse and its page faults do not occur on one machine. Do the changes since then end it, and keep 2 s under the faults? Does 30,000/s hold
+without IFMA, and during a rolling upgrade between two builds? Where does the time of a join and of a restart go at this size?
