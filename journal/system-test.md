@@ -32,7 +32,7 @@ it applies only the remedies that the episode's faults justify, so a `recover` c
 
 ## Result
 
-A seed takes about 5 s of one core. The first 700 runs found six bugs:
+A seed takes about 5 s of one core. The first 700 runs found seven bugs:
 
 | Bug | Fix |
 | --- | --- |
@@ -42,9 +42,9 @@ A seed takes about 5 s of one core. The first 700 runs found six bugs:
 | `attach` lost the nodes of a concurrent `add` | It merges under the lock |
 | One flipped bit made a label name another network, which no command adopts | Labels have a checksum |
 | A host wrote a record into a node directory that had been deleted, and the node never started again | It writes no record without the directory |
+| An agent on a reinstalled host with restored data added no `default` release if it had another one | It looks for that name |
 
 More failures were the test's own. Its checks were wrong to assume that a read's position never exceeds its height, that a log below
-the history counts as a copy, that a roster of three evicts a dead member, and that `down --delete` fails if a host of drained nodes is unreachable.
+the history counts as a copy, that a roster of three evicts a dead member, that a hand-started node holds no copy, and that `down --delete` fails if a host of drained nodes is unreachable.
 
-Two cases are open, and lose nothing. `attach` in a new directory forgets the nodes of an emptied host. An agent on a reinstalled host
-with restored data adds no `default` release if it was given other releases first.
+`attach` in a new directory cannot list the nodes of an emptied host, since nothing records them. The chain evicts them, unless its roster has only three members.

@@ -108,10 +108,11 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 		return nil, fmt.Errorf("%w; pass --credential with the file that 'snownet init' wrote", err)
 	}
 	local := host.NewLocal(options)
-	// A reinstalled host may hold restored data directories, but neither a network nor a release.
+	// A reinstalled host may hold restored data directories, but neither a network nor a default release.
 	genesisHash, genesisErr := local.GetGenesisHash()
 	releases, releasesErr := local.ListReleases()
-	if isReinstalled := genesisErr == nil && releasesErr == nil && genesisHash.IsZero() && len(releases) == 0; isReinstalled || !local.HasNodes() {
+	hasDefault := slices.ContainsFunc(releases, func(release host.Release) bool { return release.Name == host.DefaultRelease })
+	if isReinstalled := genesisErr == nil && releasesErr == nil && genesisHash.IsZero() && !hasDefault; isReinstalled || !local.HasNodes() {
 		if err := local.AddRelease(host.DefaultRelease, executable); err != nil {
 			return nil, err
 		}

@@ -97,11 +97,12 @@ func TestAgentThatFirstStartsOnRestoredDataInstallsItsRelease(t *testing.T) {
 	require.NoError(t, network.Init())
 	options := host.Options{RootDirectory: t.TempDir(), CredentialFile: network.GetPath(spec.CredentialFileName)}
 	require.NoError(t, os.MkdirAll(filepath.Join(options.RootDirectory, "nodes", "n0", "data"), 0o700))
+	require.NoError(t, host.NewLocal(options).AddRelease("added-first", os.Args[0]))
 	_, err := agent.NewServer(options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	releases, err := host.NewLocal(options).ListReleases()
 	require.NoError(t, err)
-	require.Len(t, releases, 1)
+	require.Len(t, releases, 2)
 }
 
 func TestAttachListsRestoredNodesAndRecoveryRefusesUnlistedOnes(t *testing.T) {

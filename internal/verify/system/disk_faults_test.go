@@ -81,6 +81,15 @@ func (w *world) killNodesBelow(path string) {
 
 // unmount replaces the directory at path with an empty mount point. remount hides what has been written to that.
 func (w *world) unmount(target *computer, path string) (remount func()) {
+	return w.replaceDirectory(target, path, func() error { return os.Mkdir(path, 0o700) })
+}
+
+// unmountLinkTarget is unmount for a path that is a symbolic link into the disk.
+func (w *world) unmountLinkTarget(target *computer, path string) (remount func()) {
+	return w.replaceDirectory(target, path, func() error { return os.Symlink(filepath.Join(target.Root, "mnt", "absent"), path) })
+}
+
+func (w *world) replaceDirectory(target *computer, path string, createPlaceholder func() error) (remount func()) {
 	parent, err := os.MkdirTemp(ensureDirectory(filepath.Join(target.Root, unmountedDirectoryName)), "")
 	w.requireSuccess(err)
 	diskPath := filepath.Join(parent, strings.TrimPrefix(path, target.Root))
@@ -90,7 +99,10 @@ func (w *world) unmount(target *computer, path string) (remount func()) {
 	w.killNodesBelow(path)
 	err = target.ChangeDisk(func() error {
 		ensureDirectory(filepath.Dir(diskPath))
-		return cmp.Or(os.Rename(path, diskPath), os.Mkdir(path, 0o700))
+		if err := os.Rename(path, diskPath); err != nil {
+			return err
+		}
+		return createPlaceholder()
 	})
 	return func() {
 		defer endDisturbance()
@@ -139,8 +151,8 @@ func (w *world) unmountRandomDisk(random *rand.Rand) {
 	}
 	if release, isClaimed := claimMountPoint(directory.machine); isClaimed {
 		defer release()
-		data := directory.getDataPath()
-		defer w.unmount(directory.machine, drawElement(random, data, data, data+"/log", data+"/history", data+"/snapshots", directory.path))()
+		data, unmount := directory.getDataPath(), drawElement(random, w.unmount, w.unmount, w.unmountLinkTarget)
+		defer unmount(directory.machine, drawElement(random, data, data, data+"/log", data+"/history", data+"/snapshots", directory.path))()
 		w.sleep(drawFaultDuration(random))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -103,7 +104,13 @@ func (w *world) checkLastCopies() {
 	}
 	for _, target := range machines {
 		if len(missing) > 0 {
-			target.ReadDisk(func() { missing = subtractLoggedHeights(missing, target) })
+			target.ReadDisk(func() { missing = subtractLoggedHeights(missing, listDataPaths(target)...) })
+		}
+	}
+	// A hand-started node may be ahead of the others. Its copy counts only while it runs.
+	for _, running := range w.listRunningNodes() {
+		if path := running.config.DataDirectory; len(missing) > 0 && strings.HasPrefix(running.Machine.Name, manualMachinePrefix) {
+			running.Machine.ReadDisk(func() { missing = missing.Subtract(readHeldHeights(path)) })
 		}
 	}
 	w.runLocked(func() {
@@ -118,9 +125,9 @@ func (w *world) checkLastCopies() {
 	})
 }
 
-// subtractLoggedHeights leaves out the blocks in the logs of target, from which a start restores the history.
-func subtractLoggedHeights(missing heights, target *computer) heights {
-	for _, path := range listDataPaths(target) {
+// subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history.
+func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
+	for _, path := range dataPaths {
 		head, _, _ := store.ReadHead(path)
 		for _, gap := range missing.Subtract(newHeights(1, getLastHeight(readIntactHeights(path)))) {
 			last := min(gap.Last, head)

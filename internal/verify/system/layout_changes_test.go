@@ -17,6 +17,9 @@ import (
 	"rowena.example/snownet/internal/verify/system/machine"
 )
 
+// manualMachinePrefix begins the name of a machine that has hand-started nodes.
+const manualMachinePrefix = "manual"
+
 // listLayoutChanges returns what operators do to machines and directories by hand.
 func listLayoutChanges() []action {
 	return []action{
@@ -133,7 +136,7 @@ func (w *world) useCopy(random *rand.Rand) {
 
 // startByHand adds validators that no host manages. They may become a quorum, beside which a recovery must not start.
 func (w *world) startByHand(random *rand.Rand) {
-	template, owner := w.listRunningNodes()[0].config, w.addComputer(fmt.Sprint("manual", random.Uint32N(1000)))
+	template, owner := w.listRunningNodes()[0].config, w.addComputer(fmt.Sprint(manualMachinePrefix, random.Uint32N(1000)))
 	var names []string
 	for index := range drawElement(random, 1, 1, 2, min(6, len(w.listRunningNodes())+2)) {
 		name := fmt.Sprint(owner.Name, "-", index)
