@@ -1,0 +1,78 @@
+# Relaying blocks by machine
+
+## Problem
+
+At 30,000 transfers/s the blocks are 2.7 MB/s for each validator, and a megabyte a second over TCP costs a one-core virtual machine about 1% of its core, in either direction. A message costs
+about 200 µs besides. The old tree had validators as its nodes and a fanout of 5. So a machine with four validators received each block four times, and one with a root sent it seven times more. At 20,000/s the
+median validator sent 0.2 MB in a run, and the busiest 150 MB.
+
+**Roofline.** A machine must receive each byte once, and on average send it once: 5.4% of its core at 30,000/s, against 21.6%. Three loopback copies add about 3%.
+
+## Options
+
+| Option | The busiest relay sends | Hops within a site of 165 machines | Verdict |
+| --- | --- | --- | --- |
+| One tree of machines, fanout 5 | 7 blocks | 4 | 19% of a core on the roots. Kept for small blocks, with a fanout of up to 7 |
+| One tree, fanout 3, pipelined chunks | 5 | 5 | Each hop waits for a busy core, which costs more than the bytes |
+| Trees that rotate with the height | 1 on average | 4 | Tried earlier. Each new tree has to find its own dead delegates, and P3 failed with a fifth paused. Idle streams also restart slow start |
+| Every machine relays one stripe | 1 | 3, in each of four stripes | The slowest machines are interior too, and with a fifth paused 93% lack a stripe |
+| Erasure codes | 2 | 2 | Two hops with a fifth lost need about twice the bytes, for everyone |
+| **Four fixed trees of fanout 13, a quarter of the block each** | 3.75 | 2 | Chosen |
+
+Only the last was built; the others' figures are calculated. In it a third of the machines relay, so there are spare ones to choose from. A machine depends on four delegates in parallel, where it depended on three in series: with a fifth paused,
+59% wait for one timeout, against 49% for up to three. Each tree keeps two roots, since a root's delay is everybody's. Their duplicates add 9% to the bytes in a site of 165 machines, and 18% in one of 50. In a site of up to 14 they
+would double them, so chunks have one root there.
+
+A gateway passes on each chunk, rather than the joined block. That is twelve loopback messages instead of three, but senders then need not agree on the gateway.
+
+A chunk has a CRC-32C and not a cryptographic hash. Validators do not lie, and the header's SHA-256 still covers the joined block.
+
+**Machine IDs** are in the gossiped peer record and not in the roster: they affect only speed, a validator may move, and the chain's format stays. **The load** is in two bits of the heartbeat counter. In the record, each change
+would start two seconds of fast gossip in the whole network.
+
+## What each change gains
+
+Latencies are p50/p99/max in ms. Simulated runs have 600 validators, four to a machine, and one seed. The simulator's loopback costs, 50 µs a message and 2 ns a byte, are estimates from `BenchmarkRelayBlock`. Dense runs are
+`scripts/measure_dense.py`: 24 validators on six cores.
+
+| Change | Run | Before | After |
+| --- | --- | --- | --- |
+| Machines and chunks | Simulated, 15,000/s, which both builds were then too slow for | 10,100 answers/s; streams 14.0% of a core; 708 fetches | 12,800 answers/s; 8.4%; 127 fetches |
+| The stepping goroutine writes first | Dense, 30,000/s, one pair on a busy machine: the mean `forward` time, and the p90 of the locks | 33 and 110 ms | 8 and 87 ms |
+| Busy machines relay nothing | Simulated, 18,000/s | 399/551/934 | 393/526/650 |
+| The same | Simulated, 30,000/s, overloaded | 23,960 answers/s; 212 relay timeouts | 24,160; 785. No gain |
+| One buffer for the chunks, and only the encodings of committed blocks | Dense, 45,000/s, three alternating runs: peak MiB | 239, 244, 239 | 209, 209, 206 |
+| | The median validator's % of a core | 16.6, 16.4, 16.9 | 17.0, 17.2, 16.4. No gain |
+| | Dense, 60,000/s: p99 | 9,912, 491, 688 | 2,320, 844, 1,185 |
+
+The first pair at 60,000/s failed P3, on a virtual machine that had never touched its memory. A warm-up run at 45,000/s collapsed in the same way, with 24% of a core for each validator. The other two pairs were worse after the change, which
+the runs at 45,000/s (443, 520, 420 against 434, 432, 401) did not repeat.
+
+Not timed by themselves: the proposer serves its own machine last, and the idle trees' streams stay open. With an MTU of 1,500 on loopback, 30,000/s took 207/283/324 and passed the audit.
+
+With a fifth of the machines paused for 4 s, the proposer's among them, 30,000/s took 423/1,392/1,772 (simulated, `--cost-scale 0.6`, at which the median machine is about as busy as a real Zen 5 one).
+
+**The trace found the second change.** The first `explain --heights` showed 16 to 18 ms of `forward` at each hop. A node on one core has one Go thread, and the goroutine that was readied last runs first. That was the verifier, so
+"forward before verifying" was true only of the engine's output.
+
+## What did not help
+
+**A thread of lower priority for signatures.** Dense, 30,000/s with verdicts, one run each, p90 of the decisions:
+
+| One thread | Two | Two, with the verifier in `SCHED_BATCH` and a slice of 10 ms | Also at nice 8 |
+| --- | --- | --- | --- |
+| 73 ms | 78 | 83 | 83 |
+
+I had expected polls to wait behind the neighbors' signatures. Verdicts had already removed most of those.
+
+**Execution outside the engine's lock** was not built. Signatures, and the hashing and decoding of chunked blocks, are outside it. At 60,000/s executing a block of 10,000 transfers holds the lock for 1.7 ms and committing it for 0.6 ms,
+which is 1.4% of the time, while the socket is read only every 5 ms. With one thread no query could be answered meanwhile anyway. It would need every read of the ledger to be safe beside an execution, and commits to wait for one.
+
+**The fixed cost of a block** has no large part left on this hardware. At 5,000/s and 17 blocks a second a validator takes 5.1% of a core. Of that, signatures are 41%, the receive loop with its engine steps 12%, the log 8%,
+streams 5%, the scheduler 4% and the collector 1%. Reading `/proc/stat` is 1.7% on a machine with 32 processors.
+
+## Left
+
+- Rivals in a race travel whole, through one tree, to keep their deltas.
+- A delegate that acknowledges and then sends damaged chunks is not replaced. Its machines fetch, and the slowest transfer took 1.2 s with a fifth of them doing so (simulated).
+- After an idle time, TCP's slow start should delay the first large chunks between sites at an MTU of 1,500. That was not measured.
