@@ -40,6 +40,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fault-seconds", type=int, default=120, help="of the load with the restart and the join; 0 skips it")
     parser.add_argument("--fault-delay", type=int, default=80, help="seconds of that load before the restart")
     parser.add_argument("--dir", type=Path, help="create or continue this network, and keep it")
+    parser.add_argument("--node-cores", help="pin the running validators to this list of cores")
+    parser.add_argument("--up-flags", type=str.split, default=[])
     parser.add_argument("--no-audit", action="store_true")
     return parser.parse_args()
 
@@ -130,7 +132,8 @@ class Network:
                 latencies[second].append(float(row["latency_ms"]))
                 if any(first <= height <= last for first, last in end_heights.items()):
                     snapshot_seconds.add(second)
-        print(f"snapshots from height to height: {end_heights}")
+        cpu_shares = [round(100 * read_status(node["api_url"])["cpu_seconds"] / self.arguments.seconds) for node in self.list_nodes()]
+        print(f"snapshots from height to height: {end_heights}; % of a core, with the start: {cpu_shares}")
         for name, seconds in (("with", snapshot_seconds), ("without", latencies.keys() - snapshot_seconds)):
             if each := [compute_p99(latencies[second]) for second in seconds]:
                 pooled = compute_p99([value for second in seconds for value in latencies[second]])
@@ -181,9 +184,11 @@ def main() -> None:
         network = Network(arguments, arguments.dir or scratch / "network", scratch)
         cleanup.callback(network.run_command, "down")
         started_at = time.monotonic()
-        network.run_command("up", "--nodes", arguments.nodes, "--accounts", arguments.accounts, "--timeout", "30m")
+        network.run_command("up", "--nodes", arguments.nodes, "--accounts", arguments.accounts, "--timeout", "30m", *arguments.up_flags)
         print(f"up: {time.monotonic() - started_at:.1f} s")
-        network.list_nodes()
+        for node in network.list_nodes():
+            if arguments.node_cores:
+                subprocess.run(["taskset", "-apc", arguments.node_cores, str(node["pid"])], check=True, stdout=subprocess.DEVNULL)
         threading.Thread(target=network.sample_memory, daemon=True).start()
         if arguments.seconds:
             network.measure_snapshots()

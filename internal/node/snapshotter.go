@@ -22,8 +22,8 @@ import (
 const (
 	// checkpointInterval is the pause between checks of the log's length.
 	checkpointInterval = time.Second
-	// snapshotBytesPerSecond paces the encoding and the write of a snapshot, which then take about a tenth of a core.
-	snapshotBytesPerSecond = 24 << 20
+	// snapshotBytesPerSecond paces the encoding and the write of a snapshot, which then take about 4% of a core.
+	snapshotBytesPerSecond = 12 << 20
 	snapshotBurstBytes     = 256 << 10
 )
 
