@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,9 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // maxDecodedAhead bounds the blocks that are decoded concurrently, ahead of the caller. Past it the
@@ -88,7 +90,7 @@ func decodeBlockLine(data []byte, statusCode int) decodedBlock {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 	}
-	err := json.Unmarshal(data, &line)
+	err := json.Unmarshal(data, &line, jsontext.AllowDuplicateNames(true)) // No node writes any, and the check is slow.
 	if err == nil && line.Code != "" {
 		err = &Error{StatusCode: statusCode, Code: line.Code, Message: line.Message, AcceptedHeight: line.AcceptedHeight}
 	}
