@@ -156,6 +156,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	a.setRequiredHeight(log.lowestHeight)
+	a.reference.keepsDecisions = a.options.Follow || a.options.ResultsFile != ""
 	if a.options.Follow {
 		if err := errors.Join(a.followNetwork(ctx), a.findUnmanagedNodes(ctx)); err != nil {
 			return nil, err

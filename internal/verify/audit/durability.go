@@ -3,7 +3,9 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	// maxIndexedDecisions caps the index of decisions at about 200 MB. A longer chain is checked in
+	// maxIndexedDecisions caps the index of decisions at about 200 MB. More answers are checked in
 	// several passes, each over a share of the nonces.
 	maxIndexedDecisions = 1 << 21
 	// maxLookups is the size of the uniform sample of answers that nodes are asked for again.
@@ -37,20 +39,37 @@ type durabilityCheck struct {
 	isChainComplete bool
 }
 
+// indexDecisions sets c.decisions to those of the nonces that log has and that isInPass selects.
+func (c *durabilityCheck) indexDecisions(log *answerLog, isInPass func(chain.NonceKey) bool) error {
+	c.decisions = map[chain.NonceKey]decision{}
+	answersErr := log.scanAnswers(func(answer answer) {
+		if isInPass(answer.NonceKey()) {
+			c.decisions[answer.NonceKey()] = decision{}
+		}
+	})
+	decisionsErr := c.reference.decisions.scanValues(func(decisions []decision) {
+		for _, decision := range decisions {
+			if _, isAnswered := c.decisions[decision.Payment.NonceKey()]; isAnswered {
+				c.decisions[decision.Payment.NonceKey()] = decision
+			}
+		}
+	})
+	maps.DeleteFunc(c.decisions, func(_ chain.NonceKey, found decision) bool { return found.Height == 0 })
+	return errors.Join(answersErr, decisionsErr)
+}
+
 // checkDurability checks P1, and returns the number of answers that it found in the chain's range.
 func (a *auditor) checkDurability(ctx context.Context, log *answerLog) (uint64, error) {
 	check := &durabilityCheck{auditor: a, answeredHeights: map[string]uint64{}, isChainComplete: a.hasCurrentReference()}
-	passCount := a.reference.decisionCount/a.indexedDecisionLimit + 1
+	answerCount := log.rowCount
+	if err := log.probes.scanValues(func(results.Row) { answerCount++ }); err != nil {
+		return 0, err
+	}
+	// Each pass reads all decisions, and indexes only those of its answers. So a long chain adds no pass.
+	passCount := (answerCount + a.indexedDecisionLimit - 1) / a.indexedDecisionLimit
 	for pass := range passCount {
 		isInPass := func(key chain.NonceKey) bool { return (key.Nonce+uint64(key.Account))%passCount == pass }
-		check.decisions = make(map[chain.NonceKey]decision, a.reference.decisionCount/passCount)
-		err := a.reference.decisions.scanValues(func(decisions []decision) {
-			for _, decision := range decisions {
-				if key := decision.Payment.NonceKey(); isInPass(key) {
-					check.decisions[key] = decision
-				}
-			}
-		})
+		err := check.indexDecisions(log, isInPass)
 		if err != nil {
 			return 0, err
 		}

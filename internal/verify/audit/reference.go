@@ -35,9 +35,12 @@ type referenceChain struct {
 	// replayedHeight is the height of the model.
 	replayedHeight uint64
 
-	sampledBlocks                              blockSample
-	decisions                                  spool[[]decision]
-	decisionCount, transferCount, balanceCount uint64
+	sampledBlocks blockSample
+	// decisions stays empty unless keepsDecisions, since only answers are compared with it. buffer holds those of one block.
+	keepsDecisions              bool
+	buffer                      []decision
+	decisions                   spool[[]decision]
+	transferCount, balanceCount uint64
 }
 
 func newReferenceChain(genesis *chain.Genesis, accounts chain.Accounts, findings *findings) *referenceChain {
@@ -102,21 +105,21 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	}
 	r.model.allowsExpiry = block.RuleVersion <= uint8(chain.Rules1) || r.model.allowsExpiry || !r.model.complete
 	r.sampledBlocks.offerBlock(source, block)
-	decisions := make([]decision, 0, len(block.Transfers))
+	decisions := r.buffer[:0]
 	for index, transfer := range block.Transfers {
 		payment := chain.Payment(transfer.Payment)
 		if err := r.model.applyTransfer(block.Height, transfer); err != nil {
 			r.findings.recordViolation(checkOutcome, finding.Location{Node: source, Height: block.Height}, "%s shows transfer %d of height %d (%s) as %s, but %v",
 				source, index, block.Height, payment.Describe(), formatOutcome(transfer.Status, transfer.Reason), err)
 		}
-		if transfer.Reason != client.ReasonNonceConflict && transfer.Reason != client.ReasonNonceExpired {
+		if r.keepsDecisions && transfer.Reason != client.ReasonNonceConflict && transfer.Reason != client.ReasonNonceExpired {
 			decisions = append(decisions, decision{payment, block.Height, transfer.Reason})
 		}
 	}
 	if len(decisions) > 0 {
 		r.decisions.appendValue(decisions)
 	}
-	r.decisionCount += uint64(len(decisions))
+	r.buffer = decisions
 	r.transferCount += uint64(len(block.Transfers))
 	return nil
 }
