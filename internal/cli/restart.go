@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -30,9 +31,10 @@ nodes that join meanwhile get the release too.`,
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
+	completeStores := addHistoryStoreFlags(command, &options.HistoryStores)
 	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
-		if err := refuseZeroFlags(command, "to-release", "batch", "retention"); err != nil {
+		if err := cmp.Or(refuseZeroFlags(command, "to-release", "batch", "retention"), completeStores()); err != nil {
 			return err
 		}
 		var err error

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -99,8 +100,7 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 	flags.IntVar(&options.SiteCount, "sites", 0, describeFlag("number of sites", 1))
 	flags.DurationSliceVar(&options.SiteRoundTrips, "site-rtt", nil, "emulated round trips between sites 0-1, 1-2 and 0-2, or one for all pairs")
 	archiveCount := flags.Int("archive", 0, describeFlag("number of nodes that keep all history", "one in each site"))
-	storeLocations := flags.StringArray("history-store", nil, "directory, file:// or s3:// `URL` to which archive nodes tier their history; repeat it for each store")
-	flags.BoolVar(&options.HistoryStores.IsDurable, "durable-store", false, "let one history store alone hold a block, instead of two")
+	completeStores := addHistoryStoreFlags(command, &options.HistoryStores)
 	retention := flags.String("retention", "", describeFlag("`size` of the history that the other nodes keep", "512MiB"))
 	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describeFlag("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
 	flags.StringVar(&options.Release, "release", "", describeFlag("release to run; see 'snownet release'", "this binary"))
@@ -114,13 +114,25 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 		if flags.Changed("archive") {
 			options.ArchiveCount = archiveCount
 		}
-		if options.HistoryStores.URLs, err = objectstore.NormalizeLocations(*storeLocations); err != nil {
-			return newUsageError("--history-store: %w", err)
+		if err := completeStores(); err != nil {
+			return err
 		}
 		if options.RetentionBytes, err = parseRetention(*retention); err == nil && *hostsPath != "" {
 			options.HostAddresses, err = spec.ReadHostsFile(*hostsPath)
 		}
 		return err
+	}
+}
+
+// addHistoryStoreFlags returns a function that sets the URLs of stores.
+func addHistoryStoreFlags(command *cobra.Command, stores *history.StoreConfig) (completeStores func() error) {
+	locations := command.Flags().StringArray("history-store", nil, "directory, file:// or s3:// `URL` to which archive nodes tier their history; repeat it for each store")
+	command.Flags().BoolVar(&stores.IsDurable, "durable-store", false, "let one history store alone hold a block, instead of two")
+	return func() (err error) {
+		if stores.URLs, err = objectstore.NormalizeLocations(*locations); err != nil {
+			return newUsageError("--history-store: %w", err)
+		}
+		return nil
 	}
 }
 

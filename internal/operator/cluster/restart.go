@@ -45,6 +45,11 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	if options.RetentionBytes != 0 && options.RetentionBytes < nodeconfig.MinRetentionBytes {
 		return nil, plan.NewOptionError("retention of %d bytes must be at least %d", options.RetentionBytes, nodeconfig.MinRetentionBytes)
 	}
+	if len(options.HistoryStores.URLs) > 0 && (!options.Selector.IsNetworkWide() || options.Selector.Release != "") {
+		return nil, plan.NewOptionError("--history-store needs --all, since any node can become an archive node")
+	} else if options.HistoryStores.IsDurable && len(options.HistoryStores.URLs) == 0 {
+		return nil, plan.NewOptionError("--durable-store needs --history-store")
+	}
 	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +100,11 @@ func (r *rollout) announceSettings(ctx context.Context) error {
 			return nil
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if len(r.HistoryStores.URLs) > 0 {
+		if err := r.network.SetDefaultHistoryStores(ctx, r.HistoryStores); err != nil {
 			return err
 		}
 	}
@@ -183,7 +193,7 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 }
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted []string, err error) {
-	if err := r.network.SetRetention(ctx, batch, r.RetentionBytes); err != nil {
+	if err := errors.Join(r.network.SetRetention(ctx, batch, r.RetentionBytes), r.network.SetHistoryStores(ctx, batch, r.HistoryStores)); err != nil {
 		return nil, err
 	}
 	resync, err := r.planResync(ctx, batch)

@@ -44,12 +44,8 @@ func CreateNetwork(ctx context.Context, network *apply.Executor, upOptions clust
 	}, nil)
 }
 
-const (
-	// bytesPerTransfer is a transfer, its outcome and its share of the indexes, rounded up.
-	bytesPerTransfer = 106
-	// tieredBytesPerTransfer is what stays on the disk of a transfer in the history stores.
-	tieredBytesPerTransfer = 10
-)
+// bytesPerTransfer is a transfer, its outcome and its share of the indexes, rounded up.
+const bytesPerTransfer = 106
 
 type stageRequest struct {
 	SourceName string  `json:"source_name"`
@@ -68,7 +64,7 @@ func stageChain(ctx context.Context, local *host.Local, request stageRequest, tr
 	}
 	neededBytes := request.Options.TransferCount * bytesPerTransfer
 	if (history.StoreConfig{URLs: config.HistoryStores, IsDurable: config.DurableStore}).DropsSegments() {
-		neededBytes = min(neededBytes, request.Options.TransferCount*tieredBytesPerTransfer+cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes)+maxExcessBytes)
+		neededBytes = min(neededBytes, request.Options.TransferCount*history.TieredBytesPerTransfer+cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes)+maxExcessBytes)
 	}
 	return preload.Stage(ctx, local, request.SourceName, neededBytes, func(staged *store.Store, genesis *chain.Genesis) error {
 		accounts, err := local.ReadAccounts(genesis)

@@ -1,19 +1,22 @@
 package host
 
 import (
+	"cmp"
 	"context"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // RetentionRequest is the argument of SetRetentionTask.
 type RetentionRequest struct {
-	Names          []string `json:"names"`
-	RetentionBytes int64    `json:"retention_bytes"`
+	Names          []string            `json:"names"`
+	RetentionBytes int64               `json:"retention_bytes"`
+	HistoryStores  history.StoreConfig `json:"history_stores,omitzero"`
 }
 
-// SetRetentionTask sets nodeconfig.Config.RetentionBytes for the next starts of the named nodes.
+// SetRetentionTask sets the retention and the history stores for the next starts of the named nodes. A zero field changes nothing.
 var SetRetentionTask = Task[RetentionRequest, struct{}]{Name: "set-retention", Run: setRetention}
 
 func setRetention(ctx context.Context, local *Local, request RetentionRequest) (struct{}, error) {
@@ -23,7 +26,10 @@ func setRetention(ctx context.Context, local *Local, request RetentionRequest) (
 			if err != nil {
 				return err
 			}
-			config.RetentionBytes = request.RetentionBytes
+			config.RetentionBytes = cmp.Or(request.RetentionBytes, config.RetentionBytes)
+			if stores := request.HistoryStores; len(stores.URLs) > 0 {
+				config.HistoryStores, config.DurableStore = stores.URLs, stores.IsDurable
+			}
 			if err := config.Validate(); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // NewDisagreementError returns the refusal to move more nodes to release, which is no rollback.
@@ -39,6 +40,8 @@ type RestartOptions struct {
 	Release string
 	// RetentionBytes, if set, is the size of the history that the nodes keep from now on.
 	RetentionBytes int64
+	// HistoryStores, if it has any, replaces those of the network.
+	HistoryStores history.StoreConfig
 	// BatchSize is the number of nodes that are down at once. The default is 10% of the network.
 	BatchSize int
 	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
@@ -74,7 +77,7 @@ func (o RestartOptions) ClassifyNode(status inventory.NodeStatus) Applicability 
 }
 
 func (o RestartOptions) needsRestart(status inventory.NodeStatus) bool {
-	return o.Release != status.Release || o.Resync || o.RetentionBytes != 0 || status.PID == 0 && status.Reserved == ""
+	return o.Release != status.Release || o.Resync || o.RetentionBytes != 0 || len(o.HistoryStores.URLs) > 0 || status.PID == 0 && status.Reserved == ""
 }
 
 // IsPending reports whether the rollout has yet to restart the node, or to see it leave.

@@ -62,6 +62,9 @@ func (s *Settings) MergeChanges(other Settings) {
 	if other.RetentionSetAtUnixMs > s.RetentionSetAtUnixMs {
 		s.RetentionBytes, s.RetentionSetAtUnixMs = other.RetentionBytes, other.RetentionSetAtUnixMs
 	}
+	if other.HistoryStoresSetAtUnixMs > s.HistoryStoresSetAtUnixMs {
+		s.HistoryStores, s.HistoryStoresSetAtUnixMs = other.HistoryStores, other.HistoryStoresSetAtUnixMs
+	}
 	for name, instances := range other.RecreatedInstances {
 		s.MergeInstances(name, instances...)
 	}
@@ -110,6 +113,8 @@ type Settings struct {
 	ArchiveCount      int                 `json:"archive_count"`
 	FirstRelease      string              `json:"first_release"`
 	NextNodeIndex     int                 `json:"next_node_index"`
+	// HistoryStoresSetAtUnixMs orders the changes of HistoryStores.
+	HistoryStoresSetAtUnixMs int64 `json:"history_stores_set_at_unix_ms,omitempty"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`
 	// RecreatedInstances has the instances before and after each creation of a node on a host without its

@@ -392,7 +392,8 @@ func (h *History) sumSizesAbove(height uint64) (size int64) {
 // SetArchive switches between keeping all history and keeping Options.RetentionBytes of it.
 func (h *History) SetArchive(isArchive bool) { h.isArchive.Store(isArchive) }
 
-// GetAppendedBytes returns the space, index included, that Append has used since Open.
+// GetAppendedBytes returns the space, index included, that Append has used since Open. While UpdateStores
+// can drop segments, it counts only what stays of them.
 func (h *History) GetAppendedBytes() int64 { return h.appendedBytes.Load() }
 
 // IsArchive reports whether all history is kept.
@@ -468,7 +469,11 @@ func (h *History) countStoredBlock(block chain.ExecutedBlock, order direction, f
 		h.RequestMaintenance()
 	}
 	if order == ascending {
-		h.appendedBytes.Add(int64(frameSize + len(block.Transfers)*bucketSize/meanBucketLoad))
+		size := frameSize + len(block.Transfers)*bucketSize/meanBucketLoad
+		if h.tiering.dropsSegments.Load() {
+			size = len(block.Transfers) * TieredBytesPerTransfer
+		}
+		h.appendedBytes.Add(int64(size))
 	}
 }
 

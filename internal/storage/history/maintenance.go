@@ -92,7 +92,7 @@ func (h *History) load(stores StoreConfig) (err error) {
 		return err
 	}
 	for _, store := range h.stores.members {
-		store.mayCreate = store.mayCreate || len(*h.stubs.Load()) == 0
+		store.isNew = store.isNew || len(*h.stubs.Load()) == 0
 	}
 	if err := h.salvageSuperseded(); err != nil {
 		return err

@@ -77,9 +77,7 @@ func openStoreSet(files vfs.FileSystem, directory string, config StoreConfig) (s
 	set.requiredCopies = config.getRequiredCopies()
 	set.ctx, set.cancel = context.WithCancel(context.Background())
 	for _, url := range config.URLs {
-		// A directory that holds the blocks of stubs may be on an unmounted disk now.
-		mayCreate := !slices.Contains(recorded.URLs, url)
-		set.members = append(set.members, &objectStore{url: url, files: files, mayCreate: mayCreate, calls: make(chan struct{}, maxStoreCalls)})
+		set.members = append(set.members, &objectStore{url: url, files: files, isNew: !slices.Contains(recorded.URLs, url), calls: make(chan struct{}, maxStoreCalls)})
 	}
 	return set, nil
 }
@@ -136,11 +134,12 @@ func (s *storeSet) readObject(ctx context.Context, stores []*objectStore, key st
 
 // objectStore is one history store, and what this process has observed of it.
 type objectStore struct {
-	url       string
-	files     vfs.FileSystem
-	mayCreate bool
-	bucket    atomic.Pointer[objectstore.Bucket]
-	calls     chan struct{}
+	url   string
+	files vfs.FileSystem
+	// isNew says that no stub had this store when the History was opened. Only then is a missing directory created, since it may be unmounted.
+	isNew  bool
+	bucket atomic.Pointer[objectstore.Bucket]
+	calls  chan struct{}
 	// readDelay is the duration of the last read of a block, or more than any timeout after a failure.
 	readDelay atomic.Int64
 
@@ -211,7 +210,7 @@ func (s *objectStore) openBucket(ctx context.Context) (*objectstore.Bucket, erro
 	if bucket := s.bucket.Load(); bucket != nil {
 		return bucket, nil
 	}
-	bucket, err := objectstore.Open(ctx, s.files, s.url, s.mayCreate)
+	bucket, err := objectstore.Open(ctx, s.files, s.url, s.isNew)
 	if err == nil {
 		s.bucket.Store(bucket)
 	}

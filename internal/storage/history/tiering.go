@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// TieredBytesPerTransfer is about what the index and the stubs take, at the reference load.
+	TieredBytesPerTransfer = 8
 	// No object spans a multiple of objectAlignment heights. So archives that begin at different heights cut the same objects.
 	objectAlignment = 4096
 	listInterval    = 10 * time.Second
@@ -31,6 +33,8 @@ const (
 type tieringState struct {
 	// adoptable holds the heights that the stores may supply, and is nil until they were listed.
 	adoptable atomic.Pointer[[]interval.Range]
+	// dropsSegments says that enough stores were writable in the last round.
+	dropsSegments atomic.Bool
 
 	generation uint32
 	listedAt   time.Time
@@ -87,6 +91,7 @@ func (h *History) UpdateStores(ctx context.Context) (hasMore bool, err error) {
 	}
 	r.scrubObject()
 	r.markLostStubs()
+	h.tiering.dropsSegments.Store(len(r.listTargets("")) >= h.stores.requiredCopies)
 	return hasMore && err == nil && ctx.Err() == nil, err
 }
 
@@ -150,7 +155,7 @@ func (r *tieringRound) listStore(store *objectStore) {
 		}
 	}
 	for _, stub := range *r.stubs.Load() {
-		if _, isListed := sizes[stub.object.Key]; isListed || r.stores.requiredCopies >= len(r.stores.members) {
+		if _, isListed := sizes[stub.object.Key]; isListed || r.stores.requiredCopies >= len(r.stores.members) && !store.isNew {
 			expectedSizes[stub.object.Key] = stub.object.size
 		}
 	}

@@ -198,6 +198,11 @@ func TestSegmentsAreDroppedOnlyWithEnoughCopies(t *testing.T) {
 				require.Greater(t, len(listObjectPaths(t, directory)), 20)
 			}
 			a.requireWhole()
+			appendedBytes := a.GetAppendedBytes()
+			next := extendPaymentChain(3, blocks, tieredHeight+10)
+			storetest.AppendBlocks(t, a.opened, next[tieredHeight+1:])
+			require.Equal(t, test.isDropped, a.GetAppendedBytes()-appendedBytes < 4000, "the forecast counts only what stays on the disk")
+			a.blocks = next
 			a.restart(func() {})
 			require.NoError(t, a.OpenIndex())
 			a.requireWhole()

@@ -159,6 +159,31 @@ func TestNewArchiveAndBackupShareTheHistoryStore(t *testing.T) {
 	}
 }
 
+func TestRunningNetworkGetsAStoreAndMovesToAnother(t *testing.T) {
+	t.Parallel()
+	n, first, second := newNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	n.runCommand("generate --nodes 4 %s", prunedChainFlags)
+	n.runCommand("up")
+	n.startCommand("restart n0 --history-store %s", first).expectExit(2, "needs --all")
+	n.runCommand("restart --all --history-store %s --durable-store", first)
+	height := n.waitForTieredHistory("n0").AcceptedHeight
+	expected := n.scanStatement("n0", 7, height)
+	n.startCommand("restart --all --history-store %s --durable-store", second).expectExit(2, "may hold the only copy")
+	n.runCommand("restart --all --history-store %s --history-store %s", first, second)
+	n.waitUntil(func() error {
+		if copied, all := len(listBlockObjects(t, second)), len(listBlockObjects(t, first)); copied < all {
+			return fmt.Errorf("the second store has %d of %d objects", copied, all)
+		}
+		return nil
+	})
+	require.Empty(t, n.getStatus("n0").Warnings)
+	n.runCommand("restart --all --history-store %s --durable-store", second)
+	require.NoError(t, os.RemoveAll(first))
+	n.runCommand("add --archive")
+	require.Equal(t, "file://"+second, n.waitForTieredHistory("n4").HistoryStores[0].URL)
+	require.Equal(t, expected, n.readStatement("n0 n4", 7, 500, height))
+}
+
 func TestObjectThatTheOnlyStoreLosesIsReportedAndGivesNoAnswer(t *testing.T) {
 	t.Parallel()
 	n, directory := newNetwork(t), t.TempDir()
