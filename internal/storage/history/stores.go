@@ -97,6 +97,11 @@ func (s *storeSet) readBlocks(stub *segment, firstOrdinal, lastOrdinal int) (blo
 	length := int64(stub.object.bounds[firstOrdinal]) - offset
 	err = errors.New("none is configured")
 	for _, store := range s.sortByDelay() {
+		isProbe := store.isSilent.Load()
+		if isProbe && !store.isProbed.CompareAndSwap(false, true) { // Waiting reads would fill the slots of those that need no store.
+			err = fmt.Errorf("%s: no answer within %s", store.url, blockReadTimeout)
+			continue
+		}
 		startedAt, timeout := time.Now(), blockReadTimeout*time.Duration(1+length/readAheadBytes)
 		blocks, err = callStore(s.ctx, store, timeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]objectBlock, error) {
 			data, err := bucket.ReadRange(ctx, key, offset, length)
@@ -109,6 +114,9 @@ func (s *storeSet) readBlocks(stub *segment, firstOrdinal, lastOrdinal int) (blo
 			}
 			return blocks, nil
 		})
+		if store.isSilent.Store(time.Since(startedAt) >= timeout); isProbe {
+			store.isProbed.Store(false)
+		}
 		if store.recordRead(key, time.Since(startedAt), err); err == nil {
 			return blocks, nil
 		}
@@ -127,6 +135,7 @@ func (s *storeSet) readObject(ctx context.Context, stores []*objectStore, key st
 		if store.recordRead(key, 0, err); err == nil {
 			data, intactCount = read, intactCount+1
 			store.clearFault(key)
+			store.isSilent.Store(false)
 		}
 	}
 	return data, intactCount
@@ -142,6 +151,8 @@ type objectStore struct {
 	calls  chan struct{}
 	// readDelay is the duration of the last read of a block, or more than any timeout after a failure.
 	readDelay atomic.Int64
+	// isSilent says that the last read of a block has timed out, and isProbed that another is in progress since.
+	isSilent, isProbed atomic.Bool
 
 	// sizes has the objects of the last listing and those written since. Only UpdateStores uses it and the next two fields.
 	sizes map[string]int64
@@ -199,10 +210,12 @@ func callStore[T any](ctx context.Context, store *objectStore, timeout time.Dura
 	}()
 	select {
 	case err := <-done:
-		return result, err
+		if err == nil || ctx.Err() == nil {
+			return result, err
+		}
 	case <-ctx.Done():
-		return value, context.Cause(ctx)
 	}
+	return value, context.Cause(ctx)
 }
 
 // openBucket returns a Bucket that is never closed, since neither kind holds a resource of its own.

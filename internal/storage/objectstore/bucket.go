@@ -78,8 +78,8 @@ func checkS3URL(location *url.URL) error {
 		return errors.New("the URL is malformed, expected s3://BUCKET/PREFIX?region=REGION&endpoint=URL")
 	}
 	endpoint, err := url.Parse(query.Get("endpoint"))
-	if err != nil || location.User != nil || strings.Contains(query.Get("endpoint"), "@") || endpoint.RawQuery != "" {
-		return errors.New("the URL and its endpoint must have no user, password or token: " + advice)
+	if err != nil || location.User != nil || location.Port() != "" || strings.Contains(query.Get("endpoint"), "@") || endpoint.RawQuery != "" {
+		return errors.New("the URL and its endpoint must have no user, password or token, and the bucket no port: " + advice)
 	}
 	for name, values := range query {
 		if !slices.Contains(s3Parameters, name) || len(values) > 1 {

@@ -2,9 +2,7 @@ package objectstore
 
 import (
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,6 +11,7 @@ import (
 
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/objectstore/objectstoretest"
 )
 
 func openTestBucket(t *testing.T, location string) *Bucket {
@@ -78,28 +77,24 @@ func TestInvalidLocationIsRefused(t *testing.T) {
 	}
 }
 
-func TestS3Bucket(t *testing.T) {
-	if _, err := exec.LookPath("minio"); err != nil {
-		t.Skip("minio is not on the PATH")
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func TestLocationsAreNormalizedAndHoldNoSecret(t *testing.T) {
+	urls, err := NormalizeLocations([]string{"/srv/a b/", "s3://bucket/prefix/?region=r", "s3://bucket/prefix?endpoint=http://other"})
 	require.NoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
-	require.NoError(t, listener.Close())
-	require.NoError(t, os.Mkdir(filepath.Join(directory, "backups"), 0o700))
-	for name, value := range map[string]string{
-		"MINIO_ROOT_USER": "tester", "MINIO_ROOT_PASSWORD": "test-password", "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": t.TempDir(),
-		"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "test-password", "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true",
+	require.Equal(t, []string{"file:///srv/a%20b", "s3://bucket/prefix?region=r", "s3://bucket/prefix?endpoint=http://other"}, urls)
+	for _, locations := range [][]string{
+		{"/srv/a", "file:///srv/b/../a"}, {"s3://bucket?region=a", "s3://bucket/?region=b"}, {"s3://key:hunter2@bucket"}, {"s3://key:hunter2/x@bucket"},
+		{"s3://bucket?endpoint=http://key:hunter2@host"}, {"s3://bucket?secret_key=hunter2"}, {"file://key:hunter2@/srv"}, {"s3://key:123/hunter2@bucket"},
 	} {
-		t.Setenv(name, value)
+		_, err := NormalizeLocations(locations)
+		require.Error(t, err, "%q", locations)
+		require.NotContains(t, err.Error(), "hunter2")
 	}
-	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", address, directory)
-	server.Stderr = t.Output()
-	require.NoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // The end of the test kills it.
+}
 
+func TestS3Bucket(t *testing.T) {
+	endpoint := objectstoretest.StartServer(t)
 	openPrefix := func(prefix string) *Bucket {
-		return openTestBucket(t, fmt.Sprintf("s3://backups/%s?endpoint=http://%s&use_path_style=true", prefix, address))
+		return openTestBucket(t, fmt.Sprintf("s3://%s/%s?endpoint=%s&use_path_style=true", objectstoretest.BucketName, prefix, endpoint))
 	}
 	other := openPrefix("other")
 	clocktest.WaitUntil(t, time.Minute, "the server stores an object", func() bool {

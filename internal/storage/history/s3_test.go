@@ -1,0 +1,76 @@
+package history_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/objectstore/objectstoretest"
+	"rowena.example/snownet/internal/storage/storetest"
+)
+
+func TestLookupTakesOneReadOfS3AndASilentStoreBlocksNothingElse(t *testing.T) {
+	endpoint, err := url.Parse(objectstoretest.StartServer(t))
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	var isSilent atomic.Bool
+	silenced, forwarder := make(chan struct{}, 100), httputil.NewSingleHostReverseProxy(endpoint)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1); isSilent.Load() {
+			silenced <- struct{}{}
+			<-request.Context().Done()
+			return
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true)
+	a.restart(func() {
+		a.options.Stores.URLs = []string{fmt.Sprintf("s3://%s/history?endpoint=%s&use_path_style=true", objectstoretest.BucketName, proxy.URL)}
+	})
+	for deadline := time.Now().Add(time.Minute); !a.IsOnlyInStores(tieredHeight - 30); a.runUpdates(time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "%+v", a.ListStoreStatuses())
+	}
+	requestCount.Store(0)
+	for range 2 { // The second look-up finds its block in the cache.
+		use, err := a.FindCheckedNonceUse(chain.NonceKey{Nonce: 1<<32 + 50})
+		require.NoError(t, err)
+		require.True(t, a.IsOnlyInStores(use.Height))
+		require.EqualValues(t, 1, requestCount.Load())
+	}
+	a.requireWhole()
+
+	a.restart(func() { isSilent.Store(true) })
+	var reads sync.WaitGroup
+	for range 2 { // After the first read has timed out, only one at a time waits for the store.
+		reads.Wait()
+		reads.Go(func() {
+			if _, err := a.ReadBlock(1); err == nil {
+				t.Error("a silent store supplied a block")
+			}
+		})
+		<-silenced
+		a.blocks = extendPaymentChain(uint64(len(a.blocks)), a.blocks, uint64(len(a.blocks)))
+		storetest.AppendBlocks(t, a.opened, a.blocks[len(a.blocks)-1:])
+		require.NoError(t, a.Sync())
+	}
+	_, err = a.ReadBlock(2)
+	require.ErrorIs(t, err, storage.ErrStoresUnavailable)
+	require.Empty(t, silenced)
+	require.ErrorContains(t, a.ListStoreStatuses()[0].Err, "no answer")
+	isSilent.Store(false)
+	reads.Wait()
+	require.NoError(t, a.OpenIndex())
+	a.requireWhole()
+	require.NoError(t, a.ListStoreStatuses()[0].Err)
+}

@@ -1,0 +1,85 @@
+# Tiered history, the index and statements
+
+## Problem
+
+An archive node stored 96 bytes a transfer, so 32 GB lasted three hours at 30,000 transfers/s. A look-up read one bucket of every newer segment, 133 reads at 50 million
+transfers and 2,700 at a billion. An account's statement meant downloading the chain.
+
+The budget was 40 bytes a transfer of local disk with both indexes and the cache, with a goal of 24, and at most two reads of a store for a look-up.
+
+## The index: bytes first
+
+| Option | Bytes a transfer | Why not |
+| --- | --- | --- |
+| Whole rows under each of the two accounts | 25 to 45, estimated | Over the budget, and no header verifies a row |
+| One key for each transfer and index, through the memtable | 3 keys, about 30, estimated | 90,000 keys a second to sort and compact, also for the hottest account |
+| Keys that begin with the run | As below, and no compaction | A look-up seeks in every run, which is the old problem |
+| One key for 1,024 accounts and a run | About 12 with uniform accounts, estimated | A look-up reads one value of every run |
+| **Heights only, one key for each account and run** | Measured below | Chosen |
+
+Only the last was built. A run is 24 MiB of blocks. It is sorted by a radix sort and ingested as one table together with the coverage, so there is no log, and a crash loses whole runs or nothing.
+
+The first idea for nonces was one key for each account and run with its lowest and highest nonce. Nonces are used out of order, so those ranges overlap, and the number of keys to try
+depended on the nonce window and on the rule version. Keys for *consecutive* nonces are disjoint by construction, and one seek is exact.
+
+`go test ./internal/storage/index -run - -bench Index -index-transfers 25000000`, without cgo, on an Intel Xeon. CPU includes compactions and the random draws. One run each.
+
+| Accounts | Bytes a transfer | CPU a transfer | Seek |
+| --- | --- | --- | --- |
+| Zipf(1.1) of 1 million | 5.8 | 0.93 µs | 22 µs |
+| Uniform of 1 million | 20.8 | 3.9 µs | 26 µs |
+| Uniform of 30 million | 26.6 | 4.9 µs | 25 µs |
+
+So uniform traffic over 30 million accounts meets the budget on a long chain, and misses the goal. Compaction is 72% of that CPU time. Grouping accounts would help there, at the price in the table.
+
+The unindexed tail was first planned as a run in memory that queries would also search. Scanning those blocks from the page cache takes about 8 ms, needs no second structure, and every node can do it
+for itself, which spares the archive nodes the followers.
+
+### What Pebble did that was not expected
+
+- It panics if a directory's sync fails while it moves a marker, and calls `Fatalf` if the manifest cannot be written. A full disk would have ended the validator. The adapter and the logger record both as the index's failure instead. A test fails each write in turn.
+- `Open` started a compaction and then waited for it, and so did `Close`. At 250 million transfers an archive had no index for 3 s after a start, and took 5 s to stop. A scheduler of our own grants nothing before `Open` returns, and a closing index fails the writes of tables.
+
+## Tiering: headers stay
+
+The history's proofs, ID lists, salvage and offline tools all read headers. If they had to reach a store, a slow store would delay a start, and a silent one would look like an unproven chain.
+So a tiered segment is an ordinary sealed segment whose frames end after the header. All that code runs unchanged, and a block from a store is checked against a header that is already proven.
+That costs 300 bytes a block: 0.6 a transfer at 500 transfers a block.
+
+A version-1 header does not commit to its outcomes, so those blocks are not tiered.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| When is an object read back? | When its segment is dropped, not after the upload | On an idle chain days lie between the two |
+| Where is the list of uploads? | Nowhere: the stores' listings and the stubs | Another archive node or a backup writes there too. The key has the last block's ID, so a listing is checked by ancestry without a read |
+| Where are objects cut? | After 16 MiB, at each multiple of 4,096 heights, and at any listed object | Archives that start at different heights write the same keys. Cuts chosen by a hash of the block's ID would have no bound on the size |
+| What if every store lacks an object? | Its heights count as missing, and the stub stays | A backfill or the operator can bring it back. A store that does not answer changes nothing |
+| The cache | A circular file with its table in memory | No sync, no recovery and one descriptor. It is cold after a restart |
+
+The first measurement of cold look-ups was 0.8 ms at 25 million transfers and 2.2 to 2.5 ms at 250 million, which looked like the index. The profile gave the index 5%, and 53% to the first check of a stub's
+parent links, which opened the file once for each header. A short chain has so few stubs that most look-ups found theirs checked. One checksum over the frames replaced that.
+
+docs/history-stores.md has the present figures.
+
+## The history of an ordinary validator
+
+`go test ./internal/storage/store -run - -bench ThePeak -benchtime 1000x -cpu 1` on ext4, three alternating runs. The floor is one copy into the page cache, about 50 ns a transfer.
+
+| Change | `Append`, ns a transfer | All CPU, ns a transfer |
+| --- | --- | --- |
+| Before | 154, 141, 160 | 230, 191, 240 |
+| A count for each bucket, so that an insertion only stores | 111, 95, 108 | 211, 181, 192 |
+| Dropping the pages 16 MiB behind | 106, 93, 105 | 181, 180, 196 |
+
+In an earlier series, with other work on the machine, the counts gave 98, 95 and 198 against 148, 153 and 156: that run spent its time in the kernel's first touch of fresh pages.
+A profile of 150 virtual machines gave 2.7% of a core to the same cause. The benchmark cannot show the gain of dropping pages, since it reaches its retention in two seconds and then reuses them anyway.
+
+Reusing pruned files was rejected: it helps only after the retention is full, three minutes into a peak, and leaves valid old frames in a new segment.
+
+Each block is still written twice, to the log and to the history. Pointing the history into the log's files would save about 80 ns a transfer, a quarter of a percent of a core at 30,000 transfers/s, and half of the
+disk's writes. It would tie pruning, spare files, rival blocks and salvage together, and was not built.
+
+## The audit
+
+`audit --replay-all` indexed the chain's decisions in passes of two million, and read all of them in each pass, even with no answer to check: 120 passes over 250 million. It now indexes only the decisions of its answers.
+Decoding JSON was 45% of its CPU time. With the faster decoder it replayed 4.6, 4.0 and 4.4 million transfers in its first 5 s on three cores, against 3.1, 2.6 and 3.0 million.
