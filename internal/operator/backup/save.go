@@ -121,14 +121,19 @@ func (s *saver) saveChain(ctx context.Context) (err error) {
 
 // copyBlocks adds those missing blocks of heights that an earlier backup or a node has, and that are proven.
 func (s *saver) copyBlocks(ctx context.Context, heights interval.Range) error {
-	for index := range s.reusable {
-		if err := s.reuseSegment(ctx, &s.reusable[index], heights); err != nil {
-			return err
+	reuseSegments := func() (err error) {
+		for index := 0; index < len(s.reusable) && err == nil; index++ {
+			err = s.reuseSegment(ctx, &s.reusable[index], heights)
 		}
+		return err
+	}
+	if err := reuseSegments(); err != nil {
+		return err
 	}
 	for _, node := range s.sources.nodes {
 		for _, missing := range slices.Backward(s.listMissingHeights(heights)) {
-			if err := s.copyFromNode(ctx, node, missing); err != nil {
+			// The copied blocks may prove a reusable segment, whose heights the next node must not supply.
+			if err := cmp.Or(s.copyFromNode(ctx, node, missing), reuseSegments()); err != nil {
 				return err
 			}
 		}
