@@ -21,6 +21,8 @@ Figures are p50 / p99 in ms. "Model" is `sim load --nodes 600 --cost-scale 0.5 -
 So staggering pays exactly for the doubled blocks. With `--spread-clients`, where every validator often has a waiting client and the query rate binds, all four together take
 307 / 422 to 193 / 319, and the share of sampled acceptances rises from 78% to over 99%.
 
+With 2,004 validators on seed 2, the model went from 255 / 361 to 172 / 226, and over 99.9% of the acceptances were sampled. That includes the changes to the relay and to the choice of the proposer.
+
 ## Small rosters count
 
 We expected the same changes to serve 60 validators. They did not: most have a waiting client, and 130 queries a second pay for neither a first round nor a pooling round at 20 blocks a second.
@@ -64,6 +66,9 @@ But it is no longer than it takes to fill half a block. Without that, six valida
 
 The rate is in it because loads come too late for a step. It first reached 150 ms at 25,000/s. At 30,000/s and `--cost-scale 0.65` that gave 357 / 488 at 52% CPU, where 90 to 100 ms gives 332 / 470 at 57%.
 With turns at every second height instead of every fourth, the shorter interval lost: 365 / 532.
+
+On six real validators with 32 cores, in three alternating pairs, both changes took 30,000/s from 210 / 339, 221 / 315 and 208 / 335 to 191 / 260, 177 / 273 and 191 / 262. Of 150,000/s they carry 112,000,
+90,000 and 68,000, against 45,000, 61,000 and 67,000, so something else still limits that rate.
 
 The floor was not planned. With `--cost-scale 1`, and before blocks entered each machine only once, 50 ms gave 440 / 960 where 100 ms gave 296 / 418. The slowest machines saturated, while the
 quorum decided in time, so the proposer saw nothing.
