@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A delay has ended after minFastCount consecutive round trips of under half the usual one, over minFastTime.
-	minFastCount, minFastTime = 10, time.Second
+	// A delay has ended after minFastCount consecutive round trips of under half the usual one. They must span the
+	// estimate, within which the slow answers of their first round would have come.
+	minFastCount = 6
 	// lossWindow is the number of queries over which the share of unanswered ones is averaged.
 	lossWindow = 50
 	// IsConnected looks at the rounds that closed within connectedWindow of the last one.
@@ -41,8 +42,15 @@ func (p *path) detectEndOfDelay(now, roundTrip time.Duration) {
 	if p.fastCount++; p.fastCount == 1 {
 		p.fastSince, p.maxFastRoundTrip = now, 0
 	}
-	if p.maxFastRoundTrip = max(p.maxFastRoundTrip, roundTrip); p.fastCount >= minFastCount && now-p.fastSince >= minFastTime {
-		p.usualRoundTrip, p.fastCount = min(p.usualRoundTrip, max(p.maxFastRoundTrip, p.timing.InitialRoundTrip)), 0
+	if p.maxFastRoundTrip = max(p.maxFastRoundTrip, roundTrip); p.fastCount >= minFastCount && now-p.fastSince >= p.usualRoundTrip+p.timing.InitialRoundTrip {
+		p.limitEstimates(max(p.maxFastRoundTrip, p.timing.InitialRoundTrip))
+		p.fastCount = 0
+	}
+}
+
+func (p *path) limitEstimates(limit time.Duration) {
+	if limit < p.usualRoundTrip {
+		p.usualRoundTrip, p.ackDelay = limit, min(p.ackDelay, limit)
 	}
 }
 

@@ -48,8 +48,15 @@ func (l *roundTripLimit) clampRoundTrip(now time.Duration, peer chain.ValidatorI
 // NotePeerRoundTrip is NoteRoundTrip for an answer of peer.
 func (v *View) NotePeerRoundTrip(peer chain.ValidatorID, roundTrip time.Duration) {
 	v.noteOwnLink(peer, roundTrip)
-	if v.hasRemoteSites && 5*len(v.topology.LocalSite) >= 2*v.GetSpan().Size {
-		roundTrip = v.roundTripLimit.clampRoundTrip(v.step.Now, peer, roundTrip)
+	size, limit := v.GetSpan().Size, &v.roundTripLimit
+	if v.hasRemoteSites && 5*len(v.topology.LocalSite) >= 2*size {
+		roundTrip = limit.clampRoundTrip(v.step.Now, peer, roundTrip)
+	} else if size <= 2*v.step.Parameters.SampleSize {
+		limit.clampRoundTrip(v.step.Now, peer, roundTrip)
+	}
+	// With the latest round trip of every peer, one round shows that a delay has ended.
+	if len(limit.samples) >= size-1 && limit.computedAt == v.step.Now {
+		v.all.limitEstimates(max(limit.limit, minRoundTripLimit))
 	}
 	v.NoteRoundTrip(roundTrip, v.IsLocal(peer))
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // stopProposerAfterDelay delays every packet of an idle network, ends that, and pauses the proposer after interval.
@@ -27,7 +25,7 @@ func stopProposerAfterDelay(t *testing.T, interval time.Duration) (violation err
 		since := c.now
 		c.injectFault([]*node{c.findProposer()}, pauseProcess)
 		c.sendSingleTransfer()
-		violation = errors.Join(violation, c.findKnownLateTransfer(t, since, 3*time.Second))
+		violation = errors.Join(violation, c.findLateTransfer(t, since))
 	}
 	return violation
 }
@@ -38,5 +36,5 @@ func TestProposerFailureAfterAHealedDelayKeepsP3(t *testing.T) {
 }
 
 func TestProposerFailureAtTheEndOfADelayKeepsP3(t *testing.T) {
-	knownissue.ExpectFailure(t, "late-at-end-of-delay", stopProposerAfterDelay(t, 0))
+	require.NoError(t, stopProposerAfterDelay(t, 0))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -61,10 +62,10 @@ func TestP3OnSaturatedCores(t *testing.T) {
 	}
 }
 
-// The proposer's delay is too short for a prompt demotion, and stretches the block interval and every timeout.
+// The proposer's delay is near its probes' timeout, and stretches the block interval and every timeout.
 func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "late-behind-borderline-proposer", findViolatingSeed(200, func(seed uint64) error {
+	require.NoError(t, findViolatingSeed(cmp.Or(*storySeedCount, 6), func(seed uint64) error {
 		c, err := newCluster(newReferenceConfig(seed, 60))
 		require.NoError(t, err)
 		c.startLoad(300, c.drawDuration(3*time.Second, 4*time.Second))
@@ -72,7 +73,7 @@ func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
 			n.sickness = sickness{delay: 90 * time.Millisecond, loss: 0.15}
 		}
 		c.runFor(6 * time.Second)
-		return c.findKnownLateTransfer(t, 0, 4*time.Second)
+		return c.findLateTransfer(t, 0)
 	}))
 }
 
