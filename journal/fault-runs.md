@@ -281,7 +281,7 @@ All 2,599 final answers matched the chain, and 836 block IDs matched across node
 | `--proposers 3`, with conflicts at 500 transfers a second | 1,412 ms | 6,127 ms |
 
 Single transfers beside a paused fifth, with idle CPU, took at most 1,426, 1,266 and 1,039 ms in three runs.
-In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is the known issue `late-behind-borderline-proposer`.
+In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is [the borderline proposer](bug-relay-roots.md#a-borderline-proposer).
 
 ### The final code
 

@@ -164,8 +164,14 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
 	missing.namedAt = now
-	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal {
+	if missing.source != 0 && f.peers.IsSlow(source) {
+		return
+	}
+	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal || f.peers.IsSlow(missing.source) {
 		missing.source, missing.isSourceLocal = source, isLocal
+	}
+	if missing.requestedFrom != source && f.peers.IsSlow(missing.requestedFrom) {
+		missing.dueAt = now
 	}
 }
 
@@ -204,7 +210,7 @@ func (f *Fetcher) isCatchingUp() bool { return len(f.missing) > f.step.Parameter
 // since every other source costs both sides a TLS handshake.
 func (f *Fetcher) requestBlock(missing *missingBlock) {
 	now, isFirst := f.step.Now, missing.requestCount == 0
-	if isFirst && now < min(f.catchingUpUntil, f.suppliedAt+catchUpMemory) && f.supplier != 0 {
+	if isFirst && now < min(f.catchingUpUntil, f.suppliedAt+catchUpMemory) && f.supplier != 0 && !f.peers.IsSlow(f.supplier) {
 		missing.requestedFrom, missing.timeout = f.supplier, f.peers.GetAckTimeout(true)
 	} else {
 		missing.requestedFrom, missing.timeout = missing.source, f.peers.GetAckTimeout(missing.isSourceLocal && isFirst)<<min(missing.requestCount/2, 2)

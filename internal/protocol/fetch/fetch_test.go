@@ -42,6 +42,23 @@ func TestNamedBlockIsFetchedUnlessTheRelayBringsIt(t *testing.T) {
 	}
 }
 
+func TestRequestMovesFromADemotedSitePeerToAnotherSite(t *testing.T) {
+	const localPeer, remotePeer = 4, 2
+	v := parttest.NewWithID(t, 9, 1)
+	fetcher, block := fetch.New(v.Context, v.Chain, v.Peers), v.BuildBlock(v.Chain.GetRoot(), chain.Header{})
+	nameBlock := func(sources ...chain.ValidatorID) (receivers []chain.ValidatorID) {
+		for _, source := range sources {
+			fetcher.NoteBranch(source, &message.Branch{FromHeight: 1, Parent: block.Parent, Stances: []snow.Stance{{Preferred: block.ID}}}, false)
+		}
+		fetcher.Step()
+		receivers, _ = v.PopPackets(message.KindFetch)
+		return receivers
+	}
+	require.Equal(t, []chain.ValidatorID{localPeer}, nameBlock(localPeer, remotePeer))
+	v.Peers.Demote(localPeer, peers.Unresponsive, 0)
+	require.Equal(t, []chain.ValidatorID{remotePeer}, nameBlock(remotePeer, localPeer))
+}
+
 func TestRivalBranchIsFetchedOnceAndOnlyIfItIsLocked(t *testing.T) {
 	for _, isLocked := range []bool{false, true} {
 		v := parttest.New(t, 9)

@@ -61,6 +61,13 @@ func (v *View) GetDegradedRoundTrip() time.Duration {
 // IsHeard reports whether the heartbeat of the member in slot advances. Unlike IsLive, that holds for a degraded member.
 func (v *View) IsHeard(slot roster.Slot) bool { return v.live[slot] || v.degraded[slot] }
 
+// IsSlow reports whether id is degraded, or was demoted for its lateness. What it is asked for queues behind its backlog.
+func (v *View) IsSlow(id chain.ValidatorID) bool {
+	slot, isMember := v.roster.FindSlot(id)
+	fault := v.demotions[id].Fault
+	return isMember && v.degraded[slot] || fault == Unresponsive || fault == Silent
+}
+
 // canAvoidDegraded reports whether few members are degraded, and the other live ones are a quorum at every undecided height.
 func (v *View) canAvoidDegraded() bool {
 	degradedCount := 0

@@ -89,7 +89,7 @@ func (c *Cluster) submitWithoutFailover(n *node) *request {
 func TestP3AtTheSitePeerOfAProposerWithANarrowLink(t *testing.T) {
 	t.Parallel()
 	const transferRate, bitsPerSecond, maxQueueDelay = 200, 500_000, 15 * time.Millisecond
-	knownissue.ExpectFailure(t, "narrow-link-delays-site-peer", findViolatingSeed(1000, func(seed uint64) error {
+	require.NoError(t, findViolatingSeed(cmp.Or(*storySeedCount, 20), func(seed uint64) error {
 		c, err := newCluster(newReferenceConfig(seed, 6))
 		require.NoError(t, err)
 		c.startLoad(transferRate, 2*time.Second)
@@ -110,7 +110,7 @@ func TestP3AtTheSitePeerOfAProposerWithANarrowLink(t *testing.T) {
 		c.runFor(promisedLatency)
 		require.NoError(t, c.checker.violation)
 		latencies, _, pendingCount := listLatencies(peerRequests)
-		require.Zero(t, pendingCount, "a stall is not the known issue")
+		require.Zero(t, pendingCount)
 		if maxLatency := slices.Max(latencies); maxLatency > promisedLatency {
 			return fmt.Errorf("the slowest transfer through the proposer's site peer took %s, expected at most %s", maxLatency, promisedLatency)
 		}
