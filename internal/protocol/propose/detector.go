@@ -60,8 +60,8 @@ type detector struct {
 	lateness, updatedAt time.Duration
 	// ownLateness is that of the node's own blocks while it proposes.
 	ownLateness time.Duration
-	// replacedAt is when the proposer last changed within a term.
-	replacedAt time.Duration
+	// replacedAt is when the proposer last changed within a term, and promotedAt when the incumbent took a suspect's place.
+	replacedAt, promotedAt time.Duration
 	// loadDelay is the largest recent delay by which load has slowed this node's blocks, as of updatedAt.
 	loadDelay time.Duration
 }
@@ -83,12 +83,15 @@ func (p *Proposer) updateDetector() {
 	elapsed := min(p.step.Now-d.updatedAt, timing.ProbeInterval/2)
 	p.updateLoadDelay()
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
-		d.incumbent, d.heldHeight, d.probes, d.lateness, d.ownLateness = incumbent, 0, nil, 0, 0
+		d.incumbent, d.heldHeight, d.probes, d.ownLateness = incumbent, 0, nil, 0
 		if (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 {
 			d.replacedAt = p.step.Now
 		}
-		if roles.Rank > 0 && incumbent != tip.GetHeader().Successor {
-			p.blockedAt = p.step.Now // The new proposer gets its full time.
+		// One that takes the place of a suspect gets its full time, unless it has failed a probe too.
+		if incumbent == tip.GetHeader().Successor {
+			d.lateness = 0
+		} else if roles.Rank > 0 && !p.peers.HasMissedAck(incumbent) {
+			d.lateness, d.promotedAt = 0, p.step.Now
 		}
 	}
 	p.updateOwnLateness()
@@ -174,13 +177,14 @@ func (p *Proposer) getDeadlineOf(sent probe) time.Duration {
 // getBlockDueTime returns when the proposer should have proposed a child of the tip.
 func (p *Proposer) getBlockDueTime() time.Duration {
 	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
-	dueAt := max(tip.ArrivedAt+proposer.IdleInterval, p.blockedAt)
+	readyAt := max(p.blockedAt, p.detector.promotedAt)
+	dueAt := max(tip.ArrivedAt+proposer.IdleInterval, readyAt)
 	if workSince, hasWork := p.forwarder.GetWork(); hasWork || p.chain.AwaitsRosterChange(tip) {
 		progressAt := tip.ArrivedAt
 		if p.isIdleBehindFailedRanks() {
 			progressAt = 0 // A proposer that receives nothing still sends empty blocks.
 		}
-		dueAt = min(dueAt, max(progressAt+interval, p.blockedAt+interval, workSince))
+		dueAt = min(dueAt, max(progressAt+interval, readyAt+interval, workSince))
 	}
 	return dueAt
 }
@@ -288,9 +292,13 @@ func (p *Proposer) getMaxLateness() time.Duration {
 }
 
 // hasProposerFailed reports whether a node that probes the proposer should demote it. If peers hold the next
-// block, the relay may be at fault, so the fetch gets its time.
+// block, the relay may be at fault, so the fetch gets some time.
 func (p *Proposer) hasProposerFailed() bool {
-	return p.detector.lateness > p.getMaxLateness() && p.isWatching() && p.isConnected() && !p.fetcher.ExpectsBlock(p.chain.GetTip().Height+1)
+	maxLateness := p.getMaxLateness()
+	if p.fetcher.ExpectsBlock(p.chain.GetTip().Height + 1) {
+		maxLateness += maxLateness / 2
+	}
+	return p.detector.lateness > maxLateness && p.isWatching() && p.isConnected()
 }
 
 // isTurnToStepIn reports whether the next block is so late that the backups before this node have failed too.

@@ -81,7 +81,7 @@ func (p *Proposer) getTakeoverTime(fenced chain.ValidatorID, rank int) time.Dura
 	if p.ownDemotion == demotion && p.haveBetterRanksFailed() {
 		rank = 1 // The node has waited for its rank before it sent the notice.
 	}
-	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt) + p.getBackupDelay(rank)
+	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt, p.detector.promotedAt) + p.getBackupDelay(rank)
 }
 
 // confirmTurn reports whether a proposal that isDue goes ahead. One that would replace the parent's
