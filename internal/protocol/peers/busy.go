@@ -51,6 +51,21 @@ func (v *View) hasHeavyRole(slot roster.Slot) bool {
 	return slices.Contains(v.roles.current.Proposers, slot) || slices.Contains(v.roles.current.Collectors, slot)
 }
 
+// ListOccupiedMachines returns the machines of this site that should get no further role: those that are busy, or
+// have a root of the relay, a proposer or a collector.
+func (v *View) ListOccupiedMachines() map[step.MachineID]bool {
+	isOccupied := map[step.MachineID]bool{}
+	for _, member := range v.topology.LocalSite {
+		if member.IsBusy || v.hasHeavyRole(member.Slot) {
+			isOccupied[v.GetMachine(member.Slot)] = true
+		}
+	}
+	for _, slot := range v.topology.ListLocalRoots() {
+		isOccupied[v.GetMachine(slot)] = true
+	}
+	return isOccupied
+}
+
 // openChunkStreams keeps the streams of the trees that only large blocks use open, so that a sudden load waits for no handshake.
 func (v *View) openChunkStreams() {
 	v.streamsRefreshedAt = cmp.Or(v.streamsRefreshedAt, v.step.Now) // A starting node does not know the machines yet.

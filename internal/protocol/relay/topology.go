@@ -176,6 +176,17 @@ func (t *Topology) IsOnRootMachine(slot roster.Slot) bool {
 	return host != nil && host.rootCount > 0 && !s.isSmall()
 }
 
+// ListLocalRoots returns a member of each machine in the node's site for which IsOnRootMachine holds.
+func (t *Topology) ListLocalRoots() (slots []roster.Slot) {
+	local := t.getSites()[0]
+	for _, m := range local.machines {
+		if m.rootCount > 0 && !local.isSmall() {
+			slots = append(slots, m.slots[0])
+		}
+	}
+	return slots
+}
+
 // IsSiteSmall reports whether a root of the node's site may send to every machine itself.
 func (t *Topology) IsSiteSmall() bool { return t.getSites()[0].isSmall() }
 

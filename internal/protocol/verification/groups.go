@@ -87,23 +87,26 @@ func hasEnoughMachines(candidates []candidate) bool {
 	return false
 }
 
-// orderCandidates puts the node's own site first, and the proposers' machines last in each half. Both halves begin at the
-// fraction that the node's index is of its site, so that the senders of a site ask different validators.
+// orderCandidates puts the node's own site first. In each half, occupied machines come late and the proposers' last. Both
+// halves begin at the fraction that the node's index is of its site, so that the senders of a site ask different validators.
 func (v *Verifier) orderCandidates(candidates []candidate, siteIndex, siteSize int) (ordered []candidate) {
 	hasProposer := func(listed candidate) bool {
 		return slices.ContainsFunc(v.peers.GetRoles().Proposers, func(slot roster.Slot) bool { return uint64(v.peers.GetMachine(slot)) == listed.machine })
 	}
+	isOccupied := v.peers.ListOccupiedMachines()
 	for _, isLocal := range []bool{true, false} {
 		half := slices.DeleteFunc(slices.Clone(candidates), func(listed candidate) bool { return listed.isLocal != isLocal })
-		var proposers []candidate
+		var occupied, proposers []candidate
 		for offset := range half {
 			if listed := half[(siteIndex*len(half)/siteSize+offset)%len(half)]; hasProposer(listed) {
 				proposers = append(proposers, listed)
+			} else if isOccupied[step.MachineID(listed.machine)] {
+				occupied = append(occupied, listed)
 			} else {
 				ordered = append(ordered, listed)
 			}
 		}
-		ordered = append(ordered, proposers...)
+		ordered = slices.Concat(ordered, occupied, proposers)
 	}
 	return ordered
 }
