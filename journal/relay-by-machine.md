@@ -27,6 +27,9 @@ A gateway passes on each chunk, rather than the joined block. That is twelve loo
 
 A chunk has a CRC-32C and not a cryptographic hash. Validators do not lie, and the header's SHA-256 still covers the joined block.
 
+At first a damaged chunk was only dropped. With a fifth of the machines damaging every chunk, two such proposers in a row then took a transfer to 2.7 s (simulated). A receiver now tells the sender, which after reports from two peers
+sends whole blocks and refuses to relay chunks. The slowest transfer of 16 seeds took 382 ms.
+
 **Machine IDs** are in the gossiped peer record and not in the roster: they affect only speed, a validator may move, and the chain's format stays. **The load** is in two bits of the heartbeat counter. In the record, each change
 would start two seconds of fast gossip in the whole network.
 
@@ -48,7 +51,7 @@ Latencies are p50/p99/max in ms. Simulated runs have 600 validators, four to a m
 The first pair at 60,000/s failed P3, on a virtual machine that had never touched its memory. A warm-up run at 45,000/s collapsed in the same way, with 24% of a core for each validator. The other two pairs were worse after the change, which
 the runs at 45,000/s (443, 520, 420 against 434, 432, 401) did not repeat.
 
-Not timed by themselves: the proposer serves its own machine last, and the idle trees' streams stay open. With an MTU of 1,500 on loopback, 30,000/s took 207/283/324 and passed the audit.
+Not timed by themselves: the proposer serves its own machine last, the idle trees' streams stay open, and verifiers avoid occupied machines. With an MTU of 1,500 on loopback, 30,000/s took 207/283/324 and passed the audit.
 
 With a fifth of the machines paused for 4 s, the proposer's among them, 30,000/s took 423/1,392/1,772 (simulated, `--cost-scale 0.6`, at which the median machine is about as busy as a real Zen 5 one).
 
@@ -74,5 +77,4 @@ streams 5%, the scheduler 4% and the collector 1%. Reading `/proc/stat` is 1.7% 
 ## Left
 
 - Rivals in a race travel whole, through one tree, to keep their deltas.
-- A delegate that acknowledges and then sends damaged chunks is not replaced. Its machines fetch, and the slowest transfer took 1.2 s with a fifth of them doing so (simulated).
 - After an idle time, TCP's slow start should delay the first large chunks between sites at an MTU of 1,500. That was not measured.

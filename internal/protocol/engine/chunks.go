@@ -14,7 +14,7 @@ func (e *Engine) ReceiveChunk(now time.Duration, from chain.ValidatorID, encoded
 	end := min(len(encodedPrefix), message.BlockPrefixSize)
 	chunk, err := message.DecodeChunk(encodedPrefix[end:], data)
 	if errors.Is(err, message.ErrDamagedChunk) { // The chunk stays missing, and is fetched.
-		e.step.Counters.DamagedChunks++
+		e.fetcher.ReportDamage(from)
 	} else if err != nil {
 		e.step.Counters.MalformedPackets++
 	} else if prefix, isAdmitted := e.admitPrefix(from, encodedPrefix[:end], chunk.Header.Epoch); isAdmitted {

@@ -86,6 +86,10 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		if request := message.ReadFetchRequest(&reader); e.admitPacket(from, &reader, epoch) {
 			e.fetcher.ServeFetch(from, request)
 		}
+	case message.KindDamage:
+		if e.admitPacket(from, &reader, epoch) {
+			e.fetcher.NoteDamage(from)
+		}
 	case message.KindChange:
 		if change := chain.ReadRosterChange(&reader); e.admitPacket(from, &reader, epoch) {
 			e.membership.ReceiveChange(change)

@@ -125,3 +125,18 @@ func TestLargeBlockIsServedAfterItsTransfersAreFreed(t *testing.T) {
 	r.fetcher.ServeFetch(10, message.FetchRequest{BlockID: r.block.ID, HeldChunks: 1})
 	require.Equal(t, r.block.Bytes(), r.Output.Messages[0].GetBody())
 }
+
+func TestNodeSendsWholeBlocksOnceTwoPeersReportDamagedChunks(t *testing.T) {
+	r := newChunkReceiver(t, 1)
+	r.fetcher.Publish(r.block)
+	r.PopOutput()
+	r.fetcher.NoteDamage(10)
+	r.fetcher.NoteDamage(10)
+	require.Empty(t, r.PopOutput().Messages)
+	r.fetcher.NoteDamage(13)
+	require.Equal(t, r.block.Bytes(), r.PopOutput().Messages[0].GetBody())
+
+	r.fetcher.ReceiveChunk(10, message.BlockPrefix{Assignment: relay.Assignment{CoversMachine: true}, Stamp: 7}, message.NewChunk(r.block, 0))
+	_, acks := r.PopPackets(message.KindAck)
+	require.NotEmpty(t, message.ReadAck(acks[0]).Refused)
+}

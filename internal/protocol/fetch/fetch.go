@@ -77,6 +77,9 @@ type Fetcher struct {
 	handover *chain.Block
 	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
 	failedStamps []uint64
+	// damageReporter is the last peer to which a chunk of this node came damaged.
+	damageReporter                       chain.ValidatorID
+	damageReportedAt, damagesChunksUntil time.Duration
 	// slowUntil has the time until which each slow root counts as such.
 	slowUntil map[chain.ValidatorID]time.Duration
 }
@@ -258,6 +261,9 @@ func (f *Fetcher) ServeFetch(from chain.ValidatorID, request message.FetchReques
 	}
 	if f.step.Now < copies.servedUntil {
 		return
+	}
+	if f.damagesChunks() {
+		request.HeldChunks = 0
 	}
 	byteCount := 0
 	if request.HeldChunks == 0 {

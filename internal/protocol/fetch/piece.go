@@ -22,7 +22,7 @@ func newWholePiece(block *chain.Block) piece {
 // splitBlock returns the pieces in which the node publishes block. Rivals in a race stay whole, since they travel as deltas.
 func (f *Fetcher) splitBlock(block *chain.Block) (pieces []piece) {
 	count := message.CountChunks(len(block.Bytes()))
-	if count == 1 || f.step.Parameters.Proposers > 1 && !block.Flags.Has(chain.FlagOwned) {
+	if count == 1 || f.damagesChunks() || f.step.Parameters.Proposers > 1 && !block.Flags.Has(chain.FlagOwned) {
 		return []piece{newWholePiece(block)}
 	}
 	for index := range count {

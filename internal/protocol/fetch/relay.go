@@ -90,7 +90,7 @@ func (f *Fetcher) relayPiece(from chain.ValidatorID, prefix message.BlockPrefix,
 		f.sendHops(p, f.peers.GetTopology().PlanAssignment(f.getRoute(p), assignment))
 	}
 	if ack := (message.Ack{Stamp: prefix.Stamp}); ack.Stamp != 0 {
-		if assignment.HasRange() && !f.CanRelay() {
+		if assignment.HasRange() && !f.CanRelay() || assignment.HasWork() && p.chunk != nil && f.damagesChunks() {
 			ack.Refused = []uint16{0}
 		}
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)

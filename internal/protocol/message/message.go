@@ -8,6 +8,7 @@
 //	offer      stamp(8) process(8) tipHeight(8) roundTripNanoseconds(8)
 //	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
 //	fetch      blockID(32) heldChunks(4)
+//	damage     nothing
 //	change     rosterChange
 //	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
@@ -58,6 +59,7 @@ const (
 	KindVerdictReply
 	KindForgery
 	KindChunk
+	KindDamage
 )
 
 // IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.
