@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/recovery"
+	"rowena.example/snownet/internal/payments/ledger"
 )
 
 const recoverTimeout = 15 * time.Minute
@@ -84,7 +85,7 @@ func newRecoveryTipCommand(app *application) *cobra.Command {
 		Use: recovery.TipCommandName, Hidden: true, Args: cobra.NoArgs,
 		Short: "Verify a stopped node's chain for another process's recover", Example: "  snownet recover " + recovery.TipCommandName + " --dir /var/lib/snownet < request.json",
 		RunE: func(*cobra.Command, []string) error {
-			return recovery.ServeTip(app.environment, app.directory, app.stdin, app.stdout)
+			return recovery.ServeTip(app.environment, ledger.DefaultRuleTable(), app.directory, app.stdin, app.stdout)
 		},
 	}
 }

@@ -133,7 +133,7 @@ func (s *session) runDrivers(ctx context.Context) error {
 		return err
 	}
 	statesync.ServeGenesis(s.network, n.genesis, n.accounts)
-	states := storedstate.Reader{Genesis: n.genesis, Accounts: n.accounts, Store: n.storage}
+	states := storedstate.Reader{Genesis: n.genesis, Accounts: n.accounts, Store: n.storage, RuleTable: n.ruleTable}
 	s.loader = &stateLoader{states: states, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
 	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.epochs, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
 	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
@@ -49,6 +50,8 @@ type Survey struct {
 type Disk struct {
 	store   *store.Store
 	genesis *chain.Genesis
+	// ruleTable is storedstate.Reader.RuleTable.
+	ruleTable ledger.RuleTable
 	// base is the newest snapshot, or the genesis with height 0.
 	base snapshot.Manifest
 	// accepted holds the blocks after base. The log accepts those up to loggedHeight. The rest come

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -43,7 +44,7 @@ var (
 
 // ServeTip reads one request, and writes the result of Disk.ComputeTip for a node under
 // rootDirectory. The calling process keeps that node stopped.
-func ServeTip(environment process.Environment, rootDirectory string, input io.Reader, output io.Writer) error {
+func ServeTip(environment process.Environment, ruleTable ledger.RuleTable, rootDirectory string, input io.Reader, output io.Writer) error {
 	var request releaseRequest
 	if err := json.NewDecoder(input).Decode(&request); err != nil {
 		return fmt.Errorf("decode the request: %w", err)
@@ -61,6 +62,7 @@ func ServeTip(environment process.Environment, rootDirectory string, input io.Re
 		if err != nil {
 			return err
 		}
+		disk.ruleTable = ruleTable
 		tip, err := disk.ComputeTip(accounts, request.Tip)
 		if err != nil {
 			return err

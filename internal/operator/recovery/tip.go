@@ -104,7 +104,7 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 // loadBase returns the state at the newest snapshot's height. The disk may be that of a node which ran a
 // faulty release, so a snapshot that no block proves is computed again if the history allows.
 func (d *Disk) loadBase(accounts chain.Accounts) (_ *execution.State, isChecked bool, err error) {
-	states := storedstate.Reader{Genesis: d.genesis, Accounts: accounts, Store: d.store}
+	states := storedstate.Reader{Genesis: d.genesis, Accounts: accounts, Store: d.store, RuleTable: d.ruleTable}
 	stored, err := states.DecodeSnapshot(d.base.Height)
 	if err == nil && states.IsProven(stored.Summarize()) {
 		return stored, true, nil

@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -28,14 +29,26 @@ type Reader struct {
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
 	Store    *store.Store
+	// RuleTable, unless nil, replaces the ledger's rules, so that a test can run another release.
+	RuleTable ledger.RuleTable
 }
 
 // NewGenesisState returns the state at height 0.
-func (r Reader) NewGenesisState() *execution.State { return execution.NewState(r.Genesis, r.Accounts) }
+func (r Reader) NewGenesisState() *execution.State {
+	return r.applyRuleTable(execution.NewState(r.Genesis, r.Accounts))
+}
+
+func (r Reader) applyRuleTable(state *execution.State) *execution.State {
+	if state != nil && r.RuleTable != nil {
+		state.SetRuleTable(r.RuleTable)
+	}
+	return state
+}
 
 // DecodeSnapshot returns the state that is stored for height, proven or not.
 func (r Reader) DecodeSnapshot(height uint64) (*execution.State, error) {
-	return readSnapshot(r, height, execution.ReadState)
+	state, err := readSnapshot(r, height, execution.ReadState)
+	return r.applyRuleTable(state), err
 }
 
 // SummarizeSnapshot is DecodeSnapshot without the memory of a ledger.

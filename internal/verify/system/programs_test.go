@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/cli"
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/cpuload"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -78,10 +79,15 @@ func (w *world) runProgram(ctx context.Context, self *machine.Process) int {
 	if self.Arguments[1] == clientProgram {
 		<-ctx.Done()
 		return 0
-	} else if self.Arguments[1] != "node" {
+	} else if self.Arguments[1] == "node" {
+		err = w.runNode(ctx, self, string(release), log)
+	} else if slices.Contains(self.Arguments, recovery.TipCommandName) {
+		err = recovery.ServeTip(self.GetEnvironment(), buildRuleTable(string(release)), self.Arguments[len(self.Arguments)-1], self.Stdin, self.Stdout)
+	} else {
 		return cli.ExecuteInEnvironment(ctx, self.GetEnvironment(), self.Arguments[1:], self.Stdin, cmp.Or(self.Stdout, io.Discard), stderr)
-	} else if err := w.runNode(ctx, self, string(release), log); err != nil {
-		_, _ = fmt.Fprintln(stderr, "snownet node:", err)
+	}
+	if err != nil {
+		_, _ = fmt.Fprintf(stderr, "snownet %s: %v\n", self.Arguments[1], err)
 		return 1
 	}
 	return 0
