@@ -12,7 +12,7 @@ import (
 // While the network is congested, an entry node takes only its share of what the network can decide in
 // time, so the excess waits at the clients. Within that share the accounts are treated alike.
 const (
-	// The validators share twice the most transfers that were undecided in the last peakLifetime, and at least
+	// The validators share 1.5 times the most transfers that were undecided in the last peakLifetime, and at least
 	// minNetworkWindow. Each gets at least minNodeWindow, since clients send in bursts.
 	minNetworkWindow, minNodeWindow = 12288, 192
 	peakLifetime                    = time.Second
@@ -114,7 +114,7 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 // hasShare reports whether one more transfer of account fits in the node's window, or the network is not congested.
 func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	a, now := &f.admission, f.step.Now
-	window := max(max(2*a.peakUndecided, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow)
+	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow)
 	// Transfers outside their nonce window are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {

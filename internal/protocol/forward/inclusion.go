@@ -24,6 +24,9 @@ func (f *Forwarder) getInclusionTimeout(l *link, entry *mempool.Entry) time.Dura
 	timeout := 3*f.peers.GetBlockInterval()/2 + 3*f.peers.GetAnswerTimeout()/2
 	if l == &f.pending {
 		timeout += timeout / 2 // The collector has its turn first.
+		if f.verifier.IsOverBudget() {
+			timeout += f.step.Timing.VerdictBatchInterval + f.peers.GetAnswerTimeout()
+		}
 	}
 	if entry.IsOverdue(f.step.Now) {
 		timeout = max(timeout, mempool.OverdueAge)
@@ -61,6 +64,12 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 	return f.step.Now < f.fullUntil || entry.IsOverdue(f.step.Now) && f.getRoomTime() < mempool.OverdueAge
 }
 
+// isQueuedAtCollector reports whether a client's transfer may be slow only because a backlog keeps every collector busy.
+func (f *Forwarder) isQueuedAtCollector(l *link, entry *mempool.Entry) bool {
+	hasBacklog := f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < mempool.OverdueAge
+	return l == &f.pending && hasBacklog && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
+}
+
 // checkEntries acts on the taken transfers that should be in a block by now.
 func (f *Forwarder) checkEntries(l *link) {
 	if l.Len() == 0 {
@@ -74,6 +83,8 @@ func (f *Forwarder) checkEntries(l *link) {
 	if isPool {
 		f.dropOldEntries()
 	}
+	// A node that has not yet executed a block for a whole interval cannot tell what the chain lacks.
+	isBehind := f.chain.HasUncheckedChild(tip) && now-tip.ArrivedAt > 2*f.peers.GetBlockInterval()
 	var omitted, late []*mempool.Entry
 	if l.budgetTipID != tip.ID || now-l.budgetSince >= f.peers.GetBlockInterval() {
 		l.budget, l.budgetTipID, l.budgetSince = gapBudget{}, tip.ID, now
@@ -109,6 +120,9 @@ func (f *Forwarder) checkEntries(l *link) {
 		case f.isCrowdedOut(l, entry):
 			route.PromisedHeight = 0
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
+		case isBehind || f.isQueuedAtCollector(l, entry):
+			route.PromisedHeight = 0
+			l.scheduleCheck(entry, now+f.peers.GetBlockInterval())
 		default:
 			late = append(late, entry)
 		}

@@ -81,6 +81,8 @@ type Timing struct {
 	MaxSealWait, MaxVerifyTime time.Duration
 	// A proposer asks for no more recent transfers while one has waited there for MaxQueueDelay and a block interval.
 	MaxQueueDelay time.Duration
+	// While blocks leave a backlog, an entry validator waits at least BacklogInclusionTimeout for a transfer to be in one.
+	BacklogInclusionTimeout time.Duration
 }
 
 // DefaultTiming returns the Timing of every node.
@@ -114,6 +116,7 @@ func DefaultTiming() Timing {
 		// Forwarding.
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
 		MaxSealWait: 80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
+		BacklogInclusionTimeout: time.Second,
 	}
 }
 
