@@ -15,18 +15,11 @@ import (
 )
 
 const (
-	// The relay may take minRelayGrace to deliver a block that a peer has already named, and
-	// graceByteTime more for each byte that it carries at one height.
-	minRelayGrace, graceByteTime = 25 * time.Millisecond, 400 * time.Nanosecond
-	// missingLifetime is how long a block is fetched after the last peer named it.
-	missingLifetime = time.Second
 	// A block from a new source takes handshakeRoundTrips: the request and its answer, TCP and TLS.
 	handshakeRoundTrips = 3
-	// A node that has caught up is suspected, and so gets no relayed blocks, for up to catchUpMemory more.
-	catchUpMemory = time.Second
-	// For pacingTime after a long pause, a node fetches catchUpSpeed blocks in each block interval. The network
+	// For Timing.PacingTime after a long pause, a node fetches catchUpSpeed blocks in each block interval. The network
 	// has gone on without it, and a faster catch-up would delay the validators that share its machine.
-	pacingTime, catchUpSpeed = 2 * time.Second, 5
+	catchUpSpeed = 5
 	// maxMissingBlocks caps the blocks being fetched. Past it, the highest is given up.
 	maxMissingBlocks = 64
 
@@ -69,7 +62,7 @@ type Fetcher struct {
 	// supplier is the peer of this site that last answered a fetch, at suppliedAt. Its stream is open.
 	supplier   chain.ValidatorID
 	suppliedAt time.Duration
-	// catchingUpUntil is catchUpMemory after the node last missed more blocks than one height has.
+	// catchingUpUntil is Timing.CatchUpMemory after the node last missed more blocks than one height has.
 	catchingUpUntil time.Duration
 	// Until pacedUntil, a node that is catching up asks for no new block before nextRequestAt.
 	pacedUntil, nextRequestAt time.Duration
@@ -104,19 +97,19 @@ func (f *Fetcher) ExpectsBlock(height uint64) bool {
 // getRelayGrace takes the next block to be as large as the tip. A fetch that overtakes a slow relay
 // would double the bytes just when they are scarce. A gateway fetches first, for its whole machine.
 func (f *Fetcher) getRelayGrace() time.Duration {
-	grace := minRelayGrace
+	grace := f.step.Timing.MinRelayGrace
 	if tip := f.chain.GetTip(); tip.Block != nil {
 		grace += f.estimateTransmissionTime(len(tip.Block.Bytes()))
 	}
 	if !f.peers.GetTopology().IsGateway() {
-		grace += minRelayGrace
+		grace += f.step.Timing.MinRelayGrace
 	}
 	return grace
 }
 
 // estimateTransmissionTime returns the time allowed for one height, if each proposer sends byteCount bytes.
 func (f *Fetcher) estimateTransmissionTime(byteCount int) time.Duration {
-	return time.Duration(f.step.Parameters.Proposers*byteCount) * graceByteTime
+	return time.Duration(f.step.Parameters.Proposers*byteCount) * f.step.Timing.GraceByteTime
 }
 
 func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
@@ -185,10 +178,10 @@ func (f *Fetcher) Step() {
 	f.expirePartials()
 	now, rootHeight := f.step.Now, f.chain.GetRoot().Height
 	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool {
-		return missing.height <= rootHeight || now-missing.namedAt > missingLifetime
+		return missing.height <= rootHeight || now-missing.namedAt > f.step.Timing.MissingLifetime
 	})
 	if f.isCatchingUp() {
-		f.catchingUpUntil = now + catchUpMemory
+		f.catchingUpUntil = now + f.step.Timing.CatchUpMemory
 	}
 	for _, missing := range f.missing {
 		if partial := f.findPartial(missing.id); !f.step.AwaitDeadline(missing.dueAt) || partial != nil && partial.isComplete() {
@@ -205,7 +198,7 @@ func (f *Fetcher) Step() {
 }
 
 // NoteLongPause paces the catch-up that follows.
-func (f *Fetcher) NoteLongPause() { f.pacedUntil = f.step.Now + pacingTime }
+func (f *Fetcher) NoteLongPause() { f.pacedUntil = f.step.Now + f.step.Timing.PacingTime }
 
 func (f *Fetcher) isCatchingUp() bool { return len(f.missing) > f.step.Parameters.Proposers }
 
@@ -213,7 +206,7 @@ func (f *Fetcher) isCatchingUp() bool { return len(f.missing) > f.step.Parameter
 // since every other source costs both sides a TLS handshake.
 func (f *Fetcher) requestBlock(missing *missingBlock) {
 	now, isFirst := f.step.Now, missing.requestCount == 0
-	if isFirst && now < min(f.catchingUpUntil, f.suppliedAt+catchUpMemory) && f.supplier != 0 && !f.peers.IsSlow(f.supplier) {
+	if isFirst && now < min(f.catchingUpUntil, f.suppliedAt+f.step.Timing.CatchUpMemory) && f.supplier != 0 && !f.peers.IsSlow(f.supplier) {
 		missing.requestedFrom, missing.timeout = f.supplier, f.peers.GetAckTimeout(true)
 	} else {
 		missing.requestedFrom, missing.timeout = missing.source, f.peers.GetAckTimeout(missing.isSourceLocal && isFirst)<<min(missing.requestCount/2, 2)

@@ -11,10 +11,6 @@ import (
 // A slow root still acknowledges, and stretches the timeout for its acknowledgements, but delays its whole site.
 // So its sender gives a further validator the same assignment. The delegates of both relay the block only once.
 const (
-	// A root is slow if its acknowledgement takes slowRootMargin longer than a usual round trip and the block's bytes.
-	slowRootMargin = 75 * time.Millisecond
-	// It then counts as slow for slowRootMemory.
-	slowRootMemory = 3 * time.Second
 	// maxExtraRoots caps the further validators for one root, since every root is slow under overload.
 	maxExtraRoots = 2
 )
@@ -22,9 +18,9 @@ const (
 // noteRootDelay records whether the receiver of sent, which is acknowledged now or has timed out, is a slow root.
 func (f *Fetcher) noteRootDelay(sent delegation, hasTimedOut bool) {
 	now := f.step.Now
-	if sent.Assignment.CoversSite() && (hasTimedOut || now-sent.sentAt > f.peers.GetUsualRoundTrip()+slowRootMargin+f.estimateTransmissionTime(sent.piece.getTreeBytes())) {
+	if sent.Assignment.CoversSite() && (hasTimedOut || now-sent.sentAt > f.peers.GetUsualRoundTrip()+f.step.Timing.SlowRootMargin+f.estimateTransmissionTime(sent.piece.getTreeBytes())) {
 		maps.DeleteFunc(f.slowUntil, func(_ chain.ValidatorID, until time.Duration) bool { return until <= now })
-		f.slowUntil[f.peers.GetID(sent.To)] = now + slowRootMemory
+		f.slowUntil[f.peers.GetID(sent.To)] = now + f.step.Timing.SlowRootMemory
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	// proposerWindow, which is what its socket buffers.
 	minWindow, maxWindow, proposerWindow = 4, 32, 160
 	never                                = time.Duration(math.MaxInt64)
-	// An entry validator tries collectors for collectorSearchTimeouts remote timeouts, and at least minCollectorSearchTime.
-	collectorSearchTimeouts, minCollectorSearchTime = 3, 300 * time.Millisecond
+	// An entry validator tries collectors for collectorSearchTimeouts remote timeouts, and at least Timing.MinCollectorSearchTime.
+	collectorSearchTimeouts = 3
 )
 
 // packet is a batch that waits for its acknowledgement.
@@ -136,7 +136,7 @@ func (f *Forwarder) sendPending() {
 // hasCollectorSearchFailed reports whether collectors have acknowledged nothing for the search time. Their
 // penalties expire sooner than all of them can be tried. They get another packet once in each search time.
 func (f *Forwarder) hasCollectorSearchFailed() bool {
-	searchTime := max(minCollectorSearchTime, collectorSearchTimeouts*f.peers.GetAckTimeout(false))
+	searchTime := max(f.step.Timing.MinCollectorSearchTime, collectorSearchTimeouts*f.peers.GetAckTimeout(false))
 	return f.pending.getUnackedTime(f.step.Now) > searchTime && f.step.Now < f.pending.sentAt+searchTime
 }
 

@@ -19,9 +19,6 @@ import (
 const (
 	// A node repeats its join or leave every requestInterval until a block applies it.
 	requestInterval = 200 * time.Millisecond
-	// shutdownNotice is how long a stopping node goes on working with its heartbeat still, which
-	// gives its peers time to route around it.
-	shutdownNotice = 700 * time.Millisecond
 	// A roster with more than maxLeaveReceivers live members evicts a leaver that is far behind.
 	maxLeaveReceivers = 2 * roster.MinSizeAfterEviction
 )
@@ -79,7 +76,7 @@ func (m *Membership) SetMode(mode Mode) {
 
 // HasFinished reports whether the peers no longer need a node that drains or shuts down.
 func (m *Membership) HasFinished(now time.Duration) bool {
-	return m.mode == Draining && m.hasLeft || m.mode == ShuttingDown && now-m.modeSince >= shutdownNotice
+	return m.mode == Draining && m.hasLeft || m.mode == ShuttingDown && now-m.modeSince >= m.step.Timing.ShutdownNotice
 }
 
 // findLeaver returns the entry that a drain removes, or nil: this node's own or, if it lost its disk

@@ -33,10 +33,8 @@ const (
 	// The target time of a decision is unsaturatedFactor times longer while no machine is saturated. The factor falls to 0
 	// as the share of saturated ones rises to saturatedShare, so it passes 1 beyond a sick fifth.
 	unsaturatedFactor, saturatedShare = 1.5, 0.75
-	// For catchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
-	catchUpTime = 1750 * time.Millisecond
-	// From deepRosterSize on, the relay has two more hops, which take deepRelayTime for a large block without any queue.
-	deepRosterSize, deepRelayTime = 500, 100 * time.Millisecond
+	// From deepRosterSize on, the relay has two more hops, which take Timing.DeepRelayTime for a large block without any queue.
+	deepRosterSize = 500
 )
 
 func (p *Proposer) countUndecidedTransfers() (count int) {
@@ -117,7 +115,7 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 		return 0, false
 	}
 	if p.peers.GetSpan().Size >= deepRosterSize {
-		targetTime += deepRelayTime
+		targetTime += p.step.Timing.DeepRelayTime
 	}
 	ratio := float64(targetTime) / float64(decisionTime)
 	scale := math.Pow(ratio, 1.5)
@@ -141,7 +139,7 @@ func (p *Proposer) getSizeLimit() int {
 func (p *Proposer) getTargetSize() int {
 	window, _ := p.estimateWindow()
 	maxSize := p.step.Parameters.BlockTransfers
-	if p.peers.GetQuorumTime() < catchUpTime {
+	if p.peers.GetQuorumTime() < p.step.Timing.CatchUpTime {
 		maxSize = min(maxSize, minSizeLimit/3)
 	}
 	return min(window-p.countUndecidedTransfers(), window*2/5, maxSize)

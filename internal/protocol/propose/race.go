@@ -98,8 +98,6 @@ const (
 	minSuspendedRoster = 100
 	// The race is suspended once maxMissingShare of the roster is suspected, or of the queries unanswered.
 	maxMissingShare = 0.125
-	// It resumes after suspensionTime, in which returning validators catch up.
-	suspensionTime = 3 * time.Second
 )
 
 // yieldsToBetterRacer reports whether the race is suspended, and a racer with a better position has
@@ -109,7 +107,7 @@ func (p *Proposer) yieldsToBetterRacer(parent *consensus.Node) bool {
 	missingShare := max(1-float64(span.LiveCount)/float64(span.Size), p.peers.GetLossShare())
 	isDegraded := missingShare >= maxMissingShare || p.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(p.step.Parameters)
 	if span.Size >= minSuspendedRoster && isDegraded || parent.GetHeader().Flags.Has(chain.FlagBacklog) {
-		p.suspendedUntil = p.step.Now + suspensionTime
+		p.suspendedUntil = p.step.Now + p.step.Timing.SuspensionTime
 	}
 	if p.step.Now >= p.suspendedUntil {
 		return false

@@ -39,7 +39,7 @@ func TestLargeRosterSuspendsItsRaceWhileAFifthIsMissing(t *testing.T) {
 		require.Equal(t, expectsSuspension, yields())
 		b.PassTime(time.Second, rosterSize)
 		require.Equal(t, expectsSuspension, yields())
-		b.PassTime(suspensionTime, rosterSize)
+		b.PassTime(b.Timing.SuspensionTime, rosterSize)
 		require.False(t, yields())
 	}
 }

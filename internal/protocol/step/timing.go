@@ -42,6 +42,17 @@ type Timing struct {
 	DemotionTime, SilentDemotionTime time.Duration
 	// FenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
 	FenceTime time.Duration
+	// ShutdownNotice is how long a stopping node goes on working with its heartbeat still, so that its peers route around it.
+	ShutdownNotice time.Duration
+
+	// The pace, in package propose.
+
+	// For CatchUpTime after a stall, a backlog leaves CPU to the validators that are last to resume.
+	CatchUpTime time.Duration
+	// DeepRelayTime is what the two further hops of a large roster take for a large block without any queue.
+	DeepRelayTime time.Duration
+	// A suspended race resumes after SuspensionTime, in which returning validators catch up.
+	SuspensionTime time.Duration
 
 	// Polls.
 
@@ -62,6 +73,14 @@ type Timing struct {
 
 	// The relay.
 
+	// The relay may take MinRelayGrace to deliver a block that a peer has already named, and GraceByteTime more for
+	// each byte that it carries at one height. A block is fetched until MissingLifetime after the last peer named it.
+	MinRelayGrace, GraceByteTime, MissingLifetime time.Duration
+	// A root counts as slow for SlowRootMemory if its acknowledgement takes SlowRootMargin longer than a usual round trip and the block's bytes.
+	SlowRootMargin, SlowRootMemory time.Duration
+	// A node that has caught up is suspected, and so gets no relayed blocks, for up to CatchUpMemory more. After a long
+	// pause it paces its fetches for PacingTime.
+	CatchUpMemory, PacingTime time.Duration
 	// BusyTime is how long the trees avoid a machine after it last had no spare CPU.
 	BusyTime time.Duration
 	// StreamRefreshInterval is the time between the empty messages that keep the streams of idle trees open.
@@ -77,6 +96,8 @@ type Timing struct {
 	// EntryInterval and CollectorInterval are the least times between two batches of such a validator, unless one is full.
 	// VerdictBatchInterval replaces the second while batches get verdicts.
 	EntryInterval, CollectorInterval, VerdictBatchInterval time.Duration
+	// MinCollectorSearchTime is the least time for which an entry validator tries collectors before it turns to the proposer.
+	MinCollectorSearchTime time.Duration
 	// A block waits MaxSealWait for the verification of its transfers, or without limit once that has taken MaxVerifyTime.
 	MaxSealWait, MaxVerifyTime time.Duration
 	// A proposer asks for no more recent transfers while one has waited there for MaxQueueDelay and a block interval.
@@ -100,7 +121,11 @@ func DefaultTiming() Timing {
 		MaxLoadDelay: time.Second, LoadHalfLife: 2 * time.Second,
 		BackupStep: 150 * time.Millisecond, UnfitDelay: time.Second,
 		DemotionTime: time.Minute, SilentDemotionTime: 10 * time.Second,
-		FenceTime: time.Second,
+		FenceTime:      time.Second,
+		ShutdownNotice: 700 * time.Millisecond,
+
+		// The pace.
+		CatchUpTime: 1750 * time.Millisecond, DeepRelayTime: 100 * time.Millisecond, SuspensionTime: 3 * time.Second,
 
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
@@ -109,13 +134,18 @@ func DefaultTiming() Timing {
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
+		// The relay.
+		MinRelayGrace: 25 * time.Millisecond, GraceByteTime: 400 * time.Nanosecond, MissingLifetime: time.Second,
+		SlowRootMargin: 75 * time.Millisecond, SlowRootMemory: 3 * time.Second,
+		CatchUpMemory: time.Second, PacingTime: 2 * time.Second,
 		BusyTime: 10 * time.Second, StreamRefreshInterval: 5 * time.Second,
 
 		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
 
 		// Forwarding.
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
-		MaxSealWait: 80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
+		MinCollectorSearchTime: 300 * time.Millisecond,
+		MaxSealWait:            80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
 		BacklogInclusionTimeout: time.Second,
 	}
 }
