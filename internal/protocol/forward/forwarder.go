@@ -60,8 +60,9 @@ type Forwarder struct {
 	// crowdedHeight is the last height whose proposer had more transfers than it took. Its block arrived at crowdedAt.
 	crowdedHeight uint64
 	crowdedAt     time.Duration
-	// Until fullUntil, recent transfers may be waiting for room too.
-	fullUntil time.Duration
+	// Until fullUntil, recent transfers may be waiting for room too, since the block at fullHeight had none.
+	fullUntil  time.Duration
+	fullHeight uint64
 	// workSince is when the pool got its oldest transfer that the preferred chain lacks, if hasWork.
 	workSince        time.Duration
 	hasWork          bool
@@ -146,7 +147,9 @@ func getBlockTag(node *consensus.Node) uint64 { return binary.LittleEndian.Uint6
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
 		if f.admission.noteBlock(node.GetHeader(), f.step.Now, f.peers.GetBlockInterval()); f.admission.isFull {
-			f.fullUntil = f.step.Now + mempool.OverdueAge
+			f.fullUntil, f.fullHeight = f.step.Now+mempool.OverdueAge, max(f.fullHeight, node.Height)
+		} else if node.Height >= f.fullHeight+drainingBlockCount {
+			f.fullUntil = 0
 		}
 		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
 			f.crowdedHeight, f.crowdedAt = max(f.crowdedHeight, node.Height), f.step.Now

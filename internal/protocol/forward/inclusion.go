@@ -15,6 +15,8 @@ const (
 	maxInclusionTimeout = 4 * time.Second
 	// Entries that wait for earlier nonces are checked again and again. The more there are, the less often, so the cost stays constant.
 	checkIntervalPerEntry = 20 * time.Microsecond
+	// After a full block, drainingBlockCount with room have taken what the collectors had held back.
+	drainingBlockCount = 3
 	// poolLifetime is how long the pool keeps a transfer that is not decided, although blocks have room.
 	poolLifetime = 30 * time.Second
 )

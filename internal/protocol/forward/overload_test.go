@@ -194,6 +194,18 @@ func TestTransfersThatWaitForRoomAreNotResent(t *testing.T) {
 	}
 }
 
+func TestLostTransferIsResentOnceBlocksHaveRoomAgain(t *testing.T) {
+	h := newHolder(parttest.New(t, 9))
+	h.receive(10, 0)
+	h.extendChain(t, chain.FlagBacklog|chain.FlagFull)
+	sentCount := 0
+	for range 7 {
+		sentCount += countTransfers(h.run(100*time.Millisecond, nil))
+		h.extendChain(t, 0)
+	}
+	require.Greater(t, sentCount, 10)
+}
+
 func TestPoolStaysWhereItIsWithoutAQuorum(t *testing.T) {
 	h := newHolder(parttest.New(t, 9))
 	h.PassTime(3*time.Second, 3)
