@@ -88,7 +88,13 @@ func (m stopMarker) exists() bool {
 
 // remove ignores failures, after which only a command starts the node.
 func (m stopMarker) remove() {
-	_, _ = m.usePath(durableMarkerParent, m.environment.Files.Remove), m.usePath(volatileMarkerParent, m.environment.Files.Remove)
+	_ = m.usePath(volatileMarkerParent, m.environment.Files.Remove)
+	_ = m.usePath(durableMarkerParent, func(path string) error {
+		if err := m.environment.Files.Remove(path); err != nil {
+			return err
+		}
+		return m.environment.Files.SyncDirectory(filepath.Dir(path))
+	})
 }
 
 // usePath calls use with the path of the marker's file below parent.
