@@ -33,7 +33,7 @@ func writeTestChain(ctx context.Context, t *testing.T, options Options) (*store.
 	target, err := store.Open("/data", store.Options{Files: vfs.NewMemory(), Archive: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, target.Close()) })
-	transfers, closeStream := openTransferStream(ctx, genesis, testSeed, options)
+	transfers, closeStream := openTransferStream(ctx, genesis, keys.NewSigner(testSeed, genesis.Hash).WithPublicKeys(accounts), options)
 	defer closeStream()
 	return target, genesis, accounts, WriteChain(ctx, target, genesis, accounts, transfers, options)
 }

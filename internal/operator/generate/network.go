@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/preload"
+	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -29,8 +30,9 @@ func CreateNetwork(ctx context.Context, network *apply.Executor, upOptions clust
 	}
 	seed, seedErr := network.GetAccountSeed()
 	genesis, genesisErr := network.GetGenesis()
+	accounts, accountsErr := network.GetAccounts()
 	clientAccounts, err := network.GetClientAccounts()
-	if err := errors.Join(seedErr, genesisErr, err); err != nil {
+	if err := errors.Join(seedErr, genesisErr, accountsErr, err); err != nil {
 		return nil, err
 	}
 	if options.excludedAccounts = clientAccounts.Union(options.CustomerAccounts); options.excludedAccounts.Count() >= genesis.AccountCount {
@@ -38,7 +40,7 @@ func CreateNetwork(ctx context.Context, network *apply.Executor, upOptions clust
 	}
 	return preload.FillNetwork(ctx, network, func(ctx context.Context, sourceHost host.Host, sourceName string) (preload.Staged, error) {
 		network.ReportProgress("generating the chain on the host of %s", sourceName)
-		transfers, closeStream := openTransferStream(ctx, genesis, seed, options)
+		transfers, closeStream := openTransferStream(ctx, genesis, keys.NewSigner(seed, genesis.Hash).WithPublicKeys(accounts), options)
 		defer closeStream()
 		return stageTask.Call(ctx, sourceHost, stageRequest{sourceName, options}, transfers)
 	}, nil)

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/preload"
+	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -83,7 +84,7 @@ func stageTestChain(t *testing.T, network *apply.Executor) ([]inventory.Node, pr
 	require.NoError(t, err)
 	genesis, err := network.GetGenesis()
 	require.NoError(t, err)
-	transfers, closeStream := openTransferStream(t.Context(), genesis, seed, testOptions)
+	transfers, closeStream := openTransferStream(t.Context(), genesis, keys.NewSigner(seed, genesis.Hash), testOptions)
 	defer closeStream()
 	staged, err := stageTask.Call(t.Context(), local, stageRequest{nodes[0].Name, testOptions}, transfers)
 	require.NoError(t, err)

@@ -25,14 +25,14 @@ const (
 // openTransferStream signs a chain's transfers on this machine, so that the host which stores the
 // chain gets no account key. The stream has length(4) and chain.AppendTransfers for each block.
 // closeStream ends the signing.
-func openTransferStream(ctx context.Context, genesis *chain.Genesis, seed keys.Seed, options Options) (stream io.Reader, closeStream func()) {
+func openTransferStream(ctx context.Context, genesis *chain.Genesis, signer *keys.Signer, options Options) (stream io.Reader, closeStream func()) {
 	reader, writer := io.Pipe()
 	group, ctx := errgroup.WithContext(ctx)
 	// Each element delivers one block's transfers. The capacity bounds the signing goroutines.
 	batches := make(chan chan []chain.Transfer, 2*runtime.GOMAXPROCS(0))
 	group.Go(func() error {
 		defer close(batches)
-		return signBatches(ctx, group, batches, keys.NewSigner(seed, genesis.Hash), genesis.AccountCount, options)
+		return signBatches(ctx, group, batches, signer, genesis.AccountCount, options)
 	})
 	group.Go(func() error {
 		var transferCount int64

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -99,5 +100,14 @@ func BenchmarkSignZipf(b *testing.B) {
 	signer, senders := NewSigner(Seed{1}, chain.Hash{2}), rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 999_999)
 	for b.Loop() {
 		signer.Sign(chain.Payment{From: uint32(senders.Uint64())})
+	}
+}
+
+func TestKnownPublicKeysGiveTheSameSignatures(t *testing.T) {
+	seed := Seed{3}
+	signer := NewSigner(seed, chain.Hash{1})
+	informed := signer.WithPublicKeys(seed.BuildAccounts(4, func(uint32) uint64 { return 1 }))
+	for account := range uint32(6) {
+		require.Equal(t, signer.Sign(chain.Payment{From: account}), informed.Sign(chain.Payment{From: account}))
 	}
 }
