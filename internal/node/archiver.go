@@ -89,7 +89,7 @@ func (n *Node) addArchivingStatus(status *client.Status) {
 		return
 	}
 	for _, observed := range stored.ListStoreStatuses() {
-		store := client.HistoryStore{URL: observed.URL, FaultCount: observed.FaultCount, OpenFaultCount: observed.OpenFaultCount}
+		store := client.HistoryStore{URL: observed.URL, ResponseMs: observed.ResponseTime.Milliseconds(), FaultCount: observed.FaultCount, OpenFaultCount: observed.OpenFaultCount}
 		if observed.Err != nil {
 			store.Error = observed.Err.Error()
 		}

@@ -151,6 +151,8 @@ type objectStore struct {
 	calls  chan struct{}
 	// readDelay is the duration of the last read of a block, or more than any timeout after a failure.
 	readDelay atomic.Int64
+	// responseTime is StoreStatus.ResponseTime.
+	responseTime atomic.Int64
 	// isSilent says that the last read of a block has timed out, and isProbed that another is in progress since.
 	isSilent, isProbed atomic.Bool
 
@@ -171,6 +173,8 @@ type StoreStatus struct {
 	URL string
 	// Err is the error of the last listing, read or write, if one has failed.
 	Err error
+	// ResponseTime is that of one request of the last listing that succeeded.
+	ResponseTime time.Duration
 	// FaultCount objects were missing or damaged, and OpenFaultCount still are. LastFault describes the last.
 	FaultCount, OpenFaultCount int
 	LastFault                  error
@@ -184,6 +188,7 @@ func (h *History) ListStoreStatuses() (statuses []StoreStatus) {
 		status := store.status
 		status.URL, status.Err, status.OpenFaultCount = store.url, cmp.Or(store.listErr, store.writeErr, store.readErr), len(store.faultyKeys)
 		store.mutex.Unlock()
+		status.ResponseTime = time.Duration(store.responseTime.Load())
 		statuses = append(statuses, status)
 	}
 	return statuses

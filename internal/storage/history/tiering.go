@@ -22,6 +22,8 @@ const (
 	// No object spans a multiple of objectAlignment heights. So archives that begin at different heights cut the same objects.
 	objectAlignment = 4096
 	listInterval    = 10 * time.Second
+	// keysPerListing is the most that one request of S3 lists.
+	keysPerListing = 1000
 	// objectsPerStep bounds each step of one call of UpdateStores, so that none starves the others.
 	objectsPerStep = 16
 	// The stores are verified at scrubBytesPerSecond, with scrubPassInterval between two passes.
@@ -129,6 +131,7 @@ func (r *tieringRound) listStores() {
 }
 
 func (r *tieringRound) listStore(store *objectStore) {
+	startedAt := time.Now()
 	objects, err := callStore(r.ctx, store, listTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]objectstore.Object, error) {
 		return bucket.ListObjects(ctx, BlockObjectPrefix)
 	})
@@ -136,6 +139,7 @@ func (r *tieringRound) listStore(store *objectStore) {
 	if store.isListed, store.isWritable = err == nil, err == nil; err != nil {
 		return
 	}
+	store.responseTime.Store(int64(time.Since(startedAt)) / int64(1+len(objects)/keysPerListing))
 	sizes := make(map[string]int64, len(objects))
 	for _, object := range objects {
 		if sizes[object.Key] = object.Size; r.tiering.listed[object.Key] == nil {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,7 +81,9 @@ func TestStatementsEqualAScanOnEveryNodeAndResume(t *testing.T) {
 	n := newNetwork(t)
 	n.runCommand("generate --nodes 4 %s", prunedChainFlags)
 	n.runCommand("up")
-	n.waitForStatus("n0", "index its chain", func(status client.Status) bool { return len(status.IndexedRanges) == 1 && status.IndexedRanges[0].Last > 180 })
+	n.waitForStatus("n0", "index its chain", func(status client.Status) bool {
+		return len(status.IndexedRanges) == 1 && status.IndexedRanges[0].Last > 180
+	})
 	n.runReplay(300, "2s")
 	height := n.getStatus("n0").AcceptedHeight
 	for account, limit := range map[uint32]int{0: 1000, 30: 100, 999: 3} {
@@ -212,16 +215,20 @@ func TestObjectThatTheOnlyStoreLosesIsReportedAndGivesNoAnswer(t *testing.T) {
 	require.Equal(t, oldest.Transfers[0].Height, n.waitForResult("n2", oldest.Transfers[0].ID).Height)
 }
 
-// The server stands for an S3 service that repeats each request's credentials in its error, and later never answers.
+// The server stands for an S3 service that repeats each request's credentials in its error, then is slow, and then never answers.
 func TestFailingS3StoreIsNamedWithoutItsCredentials(t *testing.T) {
 	const keyID, secret = "AKIAEXAMPLEKEYID", "example-secret-key"
 	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": keyID, "AWS_SECRET_ACCESS_KEY": secret, "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true"} {
 		t.Setenv(name, value)
 	}
-	var isSilent atomic.Bool
+	var isSlow, isSilent atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isSilent.Load() {
 			<-request.Context().Done()
+		} else if isSlow.Load() {
+			time.Sleep(1100 * time.Millisecond)
+			_, _ = fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
+			return
 		}
 		writer.WriteHeader(http.StatusForbidden)
 		_, _ = fmt.Fprintf(writer, "<Error><Code>AccessDenied</Code><Message>%s</Message></Error>", request.Header.Get("Authorization"))
@@ -238,6 +245,8 @@ func TestFailingS3StoreIsNamedWithoutItsCredentials(t *testing.T) {
 		outputs = append(outputs, n.runCommand("%s", line).formatOutput())
 		require.Contains(t, outputs[len(outputs)-1], "the history store s3://history")
 	}
+	isSlow.Store(true)
+	n.waitForStatus("n0", "call the store slow", func(status client.Status) bool { return strings.Contains(fmt.Sprint(status.Warnings), "is slow") })
 	isSilent.Store(true)
 	n.runReplay(200, "2s")
 	n.runCommand("down")

@@ -164,6 +164,7 @@ func checkStoredNetwork(t *testing.T, release uint8) {
 	n.runCommand("add --archive")
 	status := n.waitForStatus("n4", "hold the whole chain", func(status client.Status) bool { return status.Voting && status.HistoryFromHeight == 1 })
 	n.expectStoredAnswers("n4", rows)
+	require.Equal(t, n.scanStatement("n4", 0, status.AcceptedHeight), n.readStatement("n4 n1", 0, 20, status.AcceptedHeight))
 	for height, expected := range map[uint64]uint8{1: min(release, 2), status.AcceptedHeight: 2} {
 		block, err := n.getClient("n4").GetBlock(n.ctx, height)
 		require.NoError(t, err)
