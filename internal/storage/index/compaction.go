@@ -28,10 +28,11 @@ func (p *Pacer) Yield() {
 	}
 }
 
-// compactionScheduler grants a quarter of the threads to compactions, but none before startCompactions. Pebble's own
-// would start one within Open, which then waits for it. It is also the handle of each grant.
+// compactionScheduler grants a quarter of the threads to compactions, but none before startCompactions or after a failure. Pebble's own
+// would start one within Open, which then waits for it, and would repeat a failed one at once. It is also the handle of each grant.
 type compactionScheduler struct {
 	freeCount atomic.Int32
+	hasFailed atomic.Bool
 	// mutex is held during each call of database, which is nil after Unregister.
 	mutex    sync.Mutex
 	database pebble.DBForCompaction
@@ -68,7 +69,7 @@ func (s *compactionScheduler) Unregister() {
 }
 
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	for count := s.freeCount.Load(); count > 0; count = s.freeCount.Load() {
+	for count := s.freeCount.Load(); count > 0 && !s.hasFailed.Load(); count = s.freeCount.Load() {
 		if s.freeCount.CompareAndSwap(count, count-1) {
 			return true, s
 		}

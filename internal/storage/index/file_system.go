@@ -14,6 +14,8 @@ import (
 	"rowena.example/snownet/internal/storage"
 )
 
+const logSuffix = ".log"
+
 // fileNamePattern matches the files of an Index.
 var fileNamePattern = regexp.MustCompile(`^(\d+\.(sst|log)|(MANIFEST|OPTIONS)-\d+|marker\.[\w.-]+|temporary\.\d+\.dbtmp|run\.tmp)$`)
 
@@ -32,10 +34,19 @@ func (f fileSystem) openFile(path string, mode vfs.OpenMode) (pebblevfs.File, er
 }
 
 func (f fileSystem) Create(path string, _ pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
+	if filepath.Ext(path) == logSuffix {
+		return f.openDiscardedLog(path)
+	}
 	if err := storage.RemoveIfExists(f.files, path); err != nil {
 		return nil, err
 	}
 	return f.openFile(path, vfs.Create)
+}
+
+// openDiscardedLog keeps the empty log, which Pebble creates although it is disabled, off the disk. The next Open would flush
+// its empty contents, and repeat that without end if the disk were full.
+func (f fileSystem) openDiscardedLog(path string) (pebblevfs.File, error) {
+	return fileSystem{vfs.NewMemory(), f.index}.openFile(path, vfs.Create)
 }
 
 func (f fileSystem) Open(path string, _ ...pebblevfs.OpenOption) (pebblevfs.File, error) {
@@ -49,7 +60,9 @@ func (f fileSystem) OpenDir(path string) (pebblevfs.File, error) {
 func (f fileSystem) List(path string) (names []string, err error) {
 	entries, err := f.files.ListFiles(path)
 	for _, entry := range entries {
-		names = append(names, entry.Name)
+		if filepath.Ext(entry.Name) != logSuffix {
+			names = append(names, entry.Name)
+		}
 	}
 	return names, err
 }

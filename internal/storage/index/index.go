@@ -122,6 +122,7 @@ func (l failureLogger) Fatalf(format string, arguments ...any) {
 func (x *Index) recordFailure(err error) {
 	if err != nil {
 		x.failure.CompareAndSwap(nil, &err)
+		x.scheduler.hasFailed.Store(true)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -144,6 +145,48 @@ func TestIndexSurvivesAFullDiskAndAPowerLossAtEachWrite(t *testing.T) {
 		}
 		m.checkIndex(t, random, x)
 		require.NoError(t, x.Close())
+	}
+}
+
+// Pebble repeats a failed flush or compaction at once, and Open and Close wait for them.
+func TestIndexOpensAndClosesWhileEveryWriteFails(t *testing.T) {
+	random, original := rand.New(rand.NewPCG(4, 1)), vfs.NewMemory()
+	m := buildModel(random, compactedRunCount)
+	x, err := Open(original, testDirectory)
+	require.NoError(t, err)
+	for _, run := range m.runs[:2] {
+		require.NoError(t, x.AddRun(run))
+	}
+	require.NoError(t, x.Close())
+	for operationCount, hasFailed := int64(0), true; hasFailed; operationCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			files, attemptCount := original.CutPower(random, 1), atomic.Int64{}
+			files.SetFault(func(vfs.Operation, string) error {
+				if attemptCount.Add(1) > operationCount+200 {
+					panic("a failed write is repeated without end")
+				} else if attemptCount.Load() > operationCount {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			x, err := Open(files, testDirectory)
+			if err == nil {
+				for _, run := range m.runs[2:] {
+					_ = x.AddRun(run) // The next Open shows which were added.
+					synctest.Wait()
+				}
+				_ = x.Close()
+			}
+			hasFailed = attemptCount.Load() > operationCount
+			files.SetFault(nil)
+			x, err = Open(files, testDirectory)
+			require.NoError(t, err, "after %d operations", operationCount)
+			require.True(t, interval.Contains(x.ListRanges(), m.runs[1].heights.Last))
+			if operationCount%16 == 0 {
+				m.checkIndex(t, random, x)
+			}
+			require.NoError(t, x.Close())
+		})
 	}
 }
 
