@@ -32,7 +32,7 @@ it applies only the remedies that the episode's faults justify, so a `recover` c
 
 ## Result
 
-A seed takes about 5 s of one core. The first 700 runs found seven bugs:
+A seed takes about 5 s of one core. The first 1,500 runs found nine bugs:
 
 | Bug | Fix |
 | --- | --- |
@@ -43,8 +43,10 @@ A seed takes about 5 s of one core. The first 700 runs found seven bugs:
 | One flipped bit made a label name another network, which no command adopts | Labels have a checksum |
 | A host wrote a record into a node directory that had been deleted, and the node never started again | It writes no record without the directory |
 | An agent on a reinstalled host with restored data added no `default` release if it had another one | It looks for that name |
+| A removed stop marker returned after a power loss, so a node stayed stopped | The removal is synced |
+| On a full disk, Pebble retried its first flush forever, and the node could not stop | Opening the index flushes nothing |
 
 More failures were the test's own. Its checks were wrong to assume that a read's position never exceeds its height, that a log below
-the history counts as a copy, that a roster of three evicts a dead member, that a hand-started node holds no copy, and that `down --delete` fails if a host of drained nodes is unreachable.
+the history counts as a copy, that a roster of three evicts a dead member, that neither a hand-started node nor a history store holds a copy, and that `down --delete` fails if a host of drained nodes is unreachable.
 
 `attach` in a new directory cannot list the nodes of an emptied host, since nothing records them. The chain evicts them, unless its roster has only three members.

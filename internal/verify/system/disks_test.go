@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
@@ -107,6 +108,9 @@ func (w *world) checkLastCopies() {
 			target.ReadDisk(func() { missing = subtractLoggedHeights(missing, listDataPaths(target)...) })
 		}
 	}
+	if len(missing) > 0 {
+		missing = missing.Subtract(w.readStoredHeights())
+	}
 	// A hand-started node may be ahead of the others. Its copy counts only while it runs.
 	for _, running := range w.listRunningNodes() {
 		if path := running.config.DataDirectory; len(missing) > 0 && strings.HasPrefix(running.Machine.Name, manualMachinePrefix) {
@@ -123,6 +127,18 @@ func (w *world) checkLastCopies() {
 		}
 		w.blocks.endangered = filterSlice(w.blocks.endangered, func(endangered *endangeredHeights) bool { return time.Now().Before(endangered.until) })
 	})
+}
+
+// readStoredHeights returns the heights in the history stores, which their objects' names begin with.
+func (w *world) readStoredHeights() (stored heights) {
+	paths, _ := filepath.Glob(filepath.Join(w.directory, "store*", "blocks", "*"))
+	for _, path := range paths {
+		var held client.HeightRange
+		if _, err := fmt.Sscanf(filepath.Base(path), "%d-%d-", &held.First, &held.Last); err == nil {
+			stored = append(stored, held)
+		}
+	}
+	return uniteHeights(stored)
 }
 
 // subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history.
