@@ -24,4 +24,14 @@ var formatBugs = []plantedBug{
 		"decodePayment(data, reference)", "decodePayment(data, 0)",
 		"verify/sim", "TestFormatSwitchUnderFaults", "no client has signed",
 	},
+	{
+		"waiting for the hash of a snapshot that is not due", "protocol/consensus/log.go",
+		"c.ConfirmSnapshot(node.Height, execution.Commitments{})", "_ = execution.Commitments{}",
+		"verify/sim", "TestChaosWithSnapshotsSpacedByBytes", "replay with",
+	},
+	{
+		"keeping the hash of a changed page", "payments/ledger/snapshot.go",
+		"l.version++", "",
+		"payments/ledger", "TestSnapshotsKeepTheirContentsWhileTheLedgerChanges", "differs from the clone",
+	},
 }
