@@ -18,4 +18,7 @@ Four validators on three cores of an Intel Xeon, 1,000,000 accounts, a step from
 | Reserved | 580 to 630 | 24 to 158 | 3 to 4 | 20% | 165 MiB |
 | Reserved, with huge pages (chosen) | 630 to 1,020 | 8 to 31 | 3 to 4 | 19% | 165 MiB |
 
-The latency did not change on this machine, where a fault is cheap.
+The latency did not change on this machine, where a fault is cheap. On the 150 machines, the next build held the step to 50,000/s with a p99 of 671 ms, but it had many other changes too.
+
+At first the heap was touched before the node served. On those machines that delayed a start by up to 0.9 s, and by 2.1 to 2.5 s when four validators of a core started together.
+It now happens in the background, for a third of the time.

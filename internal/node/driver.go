@@ -36,7 +36,6 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		return nil, err
 	}
 	n := s.node
-	reserveHeap(n.genesis.AccountCount)
 	if err := n.health.historyWrite.run(ctx, func() error { return n.storage.History.SetAccumulator(state.Ancestry) }); err != nil {
 		return nil, err
 	}
@@ -104,6 +103,10 @@ func (d *driver) run(ctx context.Context) error {
 	for _, run := range append(d.buildWorkers(), receipts.run) {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error {
+		reserveHeap(ctx, n.genesis.AccountCount)
+		return nil
+	})
 	return group.Wait()
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -8,9 +9,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/memory"
 )
 
@@ -55,7 +58,8 @@ func adjustAfterEachCollection() {
 
 // reserveHeap touches the whole heap, and from then on collects only when that is full. On a virtual machine, the page
 // faults of a growing heap can take the first second of a peak in load. See journal/reserved-heap.md.
-func reserveHeap(accountCount int) {
+// It takes a third of the time until it is done, since the other validators of the machine may be under load.
+func reserveHeap(ctx context.Context, accountCount int) {
 	shareBytes, _ := strconv.ParseInt(os.Getenv(nodeconfig.MemoryShareVariable), 10, 64) // A node without a host has no share.
 	if accountCount < minReservingAccountCount || shareBytes < minReservingShareBytes || os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
 		return
@@ -66,10 +70,14 @@ func reserveHeap(accountCount int) {
 	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(cycles)
 	for firstCycle, size := cycles[0].Value.Uint64(), 0; cycles[0].Value.Uint64() == firstCycle && size < memoryTargetBytes; size += chunkBytes {
+		startedAt := time.Now()
 		chunk := make([]byte, chunkBytes)
 		memory.AdviseHugePages(chunk)
 		for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
 			chunk[offset] = 1
+		}
+		if !clock.Sleep(ctx, 2*time.Since(startedAt)) {
+			return
 		}
 		metrics.Read(cycles)
 	}

@@ -38,7 +38,7 @@ func TestHeapIsReservedOnlyForALargeNetworkOnAHostWithTheMemory(t *testing.T) {
 	t.Setenv("GOGC", "")
 	isReserved := func(accountCount, shareMiB int) bool {
 		t.Setenv(nodeconfig.MemoryShareVariable, strconv.Itoa(shareMiB<<20))
-		reserveHeap(accountCount)
+		reserveHeap(t.Context(), accountCount)
 		return debug.SetGCPercent(100) < 0
 	}
 	require.False(t, isReserved(100_000, 1000))
