@@ -79,7 +79,9 @@ func (p *Proposer) getTakeoverTime(fenced chain.ValidatorID, rank int) time.Dura
 		return demotion.At
 	}
 	if p.ownDemotion == demotion && p.haveBetterRanksFailed() {
-		rank = 1 // The node has waited for its rank before it sent the notice.
+		rank = 1 // Nobody else would step in sooner.
+	} else if p.detector.incumbent != fenced {
+		rank++ // The fenced one is suspected, so the first backup has rank 0.
 	}
 	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt, p.detector.promotedAt) + p.getBackupDelay(rank)
 }
