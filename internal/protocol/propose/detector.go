@@ -114,8 +114,8 @@ func (p *Proposer) updateDetector() {
 // updateOwnLateness applies the deadline for the next block to a node that proposes it.
 func (p *Proposer) updateOwnLateness() {
 	d, tip := &p.detector, p.chain.GetTip()
-	if p.peers.GetRoles().Rank != 0 {
-		return
+	if p.peers.GetRoles().Rank != 0 || p.blockedAt == d.updatedAt {
+		return // No validator could have proposed.
 	}
 	dueAt := p.getBlockDueTime()
 	// Transfers that have waited in the sockets of a stalled process look new. So under a steady load the node must
