@@ -43,6 +43,12 @@ Each of them then sent its transfers elsewhere, and the next in rank demoted it 
 | Before, one run | 2 | 18,900/s |
 | After, two runs | 0 and 0 | 21,900/s and 24,900/s |
 
+## The successor's first blocks
+
+On 150 machines at 30,000 transfers/s, a paused proposer was replaced in 700 ms. Its successor's second block had 8,604 transfers, and reached the median validator after 516 ms, against the usual 60.
+A second demotion followed, and the slowest transfer took 3.5 s. With verdicts a block is verified in 10 ms, so that time no longer measured the load. The deadlines now also follow the tip's bytes, threefold after a takeover and during a backlog.
+That cause is inferred from the blocks' times, and the simulator does not show it.
+
 ## Wrong guesses
 
 - I first measured the load as the time from a block's arrival until it became the tip. In a race that includes Snowball, so backups stepped in 200 ms late, and a transfer took 2.04 s.

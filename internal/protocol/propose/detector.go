@@ -30,6 +30,8 @@ const (
 	// loadFactor is the ratio of a block's time from the proposer to here, to its time from here to its execution. Its
 	// proposer and each relay are about as busy as this node.
 	loadFactor = 4
+	// During a backlog the next block may be backlogFactor times as large as the tip.
+	backlogFactor = 3
 	// A block with minSteadyTransfers is likely to be followed by work within the block interval.
 	minSteadyTransfers = 4
 	// A node that loses over maxOwnLossShare of its own queries takes itself to be at fault.
@@ -135,7 +137,7 @@ func accumulateLateness(lateness, elapsed, overdueTime time.Duration, decay floa
 	return max(lateness-time.Duration(decay*float64(elapsed)), 0)
 }
 
-// updateLoadDelay measures what load adds to a block's way through this node, which a sick proposer cannot stretch.
+// updateLoadDelay measures what load adds to a block's way through this node, from its bytes and its verification. A sick proposer can stretch neither.
 func (p *Proposer) updateLoadDelay() {
 	d, tip, timing := &p.detector, p.chain.GetTip(), &p.step.Timing
 	d.loadDelay = time.Duration(float64(d.loadDelay) * math.Exp2(-float64(p.step.Now-d.updatedAt)/float64(timing.LoadHalfLife)))
@@ -143,8 +145,21 @@ func (p *Proposer) updateLoadDelay() {
 	case !p.peers.HasQuorum():
 		d.loadDelay = timing.MaxLoadDelay / 2 // A backlog will follow.
 	case tip.ID != d.tip && p.gates.IsFit():
-		d.loadDelay = min(max(d.loadDelay, loadFactor*p.chain.GetVerifyTime(tip)), timing.MaxLoadDelay)
+		var byteTime time.Duration
+		if tip.Block != nil {
+			byteTime = time.Duration(len(tip.Block.Bytes())) * timing.GraceByteTime
+		}
+		if p.hasBacklog() {
+			byteTime *= backlogFactor
+		}
+		d.loadDelay = min(max(d.loadDelay, loadFactor*p.chain.GetVerifyTime(tip), byteTime), timing.MaxLoadDelay)
 	}
+}
+
+// hasBacklog reports whether the tip has left transfers out, or is a takeover's, which follows a gap.
+func (p *Proposer) hasBacklog() bool {
+	flags := p.chain.GetTip().GetHeader().Flags
+	return flags.Has(chain.FlagBacklog) || !p.isRacing() && !flags.Has(chain.FlagOwned)
 }
 
 // getDeliveryTimeout returns how long a block may take from the proposer to this node. It depends on neither
@@ -155,7 +170,11 @@ func (p *Proposer) getDeliveryTimeout() time.Duration {
 
 // getAckTimeout returns how long the proposer's acknowledgement may take.
 func (p *Proposer) getAckTimeout() time.Duration {
-	return min(p.peers.GetAckTimeout(false), p.getDeliveryTimeout())
+	timeout := min(p.peers.GetAckTimeout(false), p.getDeliveryTimeout())
+	if p.hasBacklog() && p.peers.GetQuorumTime() > p.step.Timing.LoadHalfLife {
+		timeout += p.detector.loadDelay / 2 // The resent transfers queue before the probe.
+	}
+	return timeout
 }
 
 // getProbeDeadline returns the first time at which an open probe is overdue, or never.

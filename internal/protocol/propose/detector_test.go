@@ -134,6 +134,16 @@ func TestLoadDoesNotDelayTheDemotionOfASilentProposer(t *testing.T) {
 	require.True(t, b.runProbes(600*time.Millisecond, loseAllProbes))
 }
 
+// A successor's first blocks are large, and its streams are cold.
+func TestLargeFirstBlockLengthensTheSuccessorsDeadlines(t *testing.T) {
+	for transferCount, expectsDemotion := range map[int]bool{1: true, 5000: false} {
+		b := newBackup(t, 3)
+		b.proposer.watchProposer()
+		b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent}, buildTransfers(transferCount)...))
+		require.Equal(t, expectsDemotion, b.runProbes(700*time.Millisecond, func(int) uint64 { return 3 }), "%d transfers", transferCount)
+	}
+}
+
 func TestOwnPauseDoesNotCountAsLateness(t *testing.T) {
 	b := newBackup(t, 3)
 	require.False(t, b.runProbes(liveness.Interval, loseAllProbes))
