@@ -29,11 +29,16 @@ const forcedCatchUpTimeout = 3 * time.Second
 type rollout struct {
 	plan.Rollout
 	network *apply.Executor
+	// unverified has the nodes that vote on Release, and may not have checked a digest yet. votingHeights has the height
+	// at which each was first seen to vote.
+	unverified    []string
+	votingHeights map[string]uint64
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
-// begins when the network can spare it, and ends when its nodes vote and serve. Nodes that do not
-// vote go first. With a release, each batch must also accept new blocks, or the error matches
+// begins when the network can spare it, and ends when its nodes vote and serve, apart from a few
+// stragglers of a large one. Nodes that do not vote go first.
+// With a release, each batch must also accept new blocks, or the error matches
 // ErrDiverged, ErrDisagreement or ErrNoProgress. Only a rollback continues through a disagreement.
 //
 // While it moves the whole network to a release, or all nodes off one, new nodes get the release too,
@@ -65,7 +70,7 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	if err := checkReleaseBindings(ctx, network, selected, options.Release); err != nil {
 		return nil, err
 	}
-	r := &rollout{network: network, Rollout: plan.Rollout{
+	r := &rollout{network: network, votingHeights: map[string]uint64{}, Rollout: plan.Rollout{
 		RestartOptions: options, IsSelected: collections.BuildSet(inventory.ListNames(selected)), IsDone: map[string]bool{}, MovedAtHeights: map[string]uint64{},
 		IncludesJoiners: options.Release != "" && options.Selector.IsNetworkWide(),
 	}}
@@ -119,7 +124,6 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 	if r.Resync {
 		kind = reservation.Delete
 	}
-	var unverified []string
 	for {
 		if err := r.waitForJoins(ctx); err != nil {
 			return restarted, err
@@ -147,7 +151,10 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			}
 			continue
 		} else if len(batch) == 0 {
-			return restarted, r.waitForDigestChecks(ctx, unverified)
+			if err := r.waitUntilVoting(ctx, nil); err != nil {
+				return restarted, err
+			}
+			return restarted, r.waitForDigestChecks(ctx, r.unverified)
 		}
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
@@ -159,12 +166,12 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		} else if err != nil {
 			return restarted, err
 		}
-		if unverified = append(unverified, done...); len(restarted) == len(done) || float64(len(unverified)+len(batch)) > plan.MaxUnverifiedShare*float64(nodeCount) {
-			if err := r.waitForDigestChecks(ctx, unverified); err != nil {
+		if len(restarted) == len(done) || float64(len(r.unverified)+len(r.Stragglers)+len(batch)) > plan.MaxUnverifiedShare*float64(nodeCount) {
+			if err := r.waitForDigestChecks(ctx, r.unverified); err != nil {
 				return restarted, err
 			}
-			unverified = nil
-		} else if err := r.waitForBlocks(ctx, done, 1); err != nil {
+			r.unverified = nil
+		} else if err := r.waitForBlocks(ctx, r.excludeStragglers(done), 1); err != nil {
 			return restarted, err
 		}
 	}
@@ -226,25 +233,51 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 	return restarted, r.waitUntilVoting(ctx, batch)
 }
 
-// WaitUntilVoting is Network.WaitUntilVoting, with the errors of CheckAgreement. It ends early if a
-// rollback must move more nodes before any can serve.
-func (r *rollout) waitUntilVoting(ctx context.Context, names []string) error {
-	if r.Release != "" {
-		isHalted, err := r.waitWhileAgreeing(ctx, "vote and serve", names, func(_ inventory.Inventory, nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
-			return collections.Filter(nodes, func(status inventory.NodeStatus) bool {
-				return !status.IsVotingAndServing() && !plan.HasFailed(status) && !status.HostUnreachable
-			}), nil
+// waitUntilVoting is Network.WaitUntilVoting for batch and the earlier stragglers, with the errors of CheckAgreement. It
+// leaves the stragglers that the plan allows, and ends early if a rollback must move more nodes before any can serve.
+func (r *rollout) waitUntilVoting(ctx context.Context, batch []string) error {
+	names, maxStragglerCount := slices.Concat(r.Stragglers, batch), r.CountAllowedStragglers(len(batch))
+	if len(names) == 0 {
+		return nil
+	}
+	r.Stragglers = nil
+	listAwaited := func(nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
+		starting := collections.Filter(nodes, func(status inventory.NodeStatus) bool {
+			return !status.IsVotingAndServing() && !plan.HasFailed(status) && !status.HostUnreachable
 		})
-		if isHalted || err != nil {
+		if len(starting) > maxStragglerCount {
+			return starting, nil
+		}
+		r.Stragglers = inventory.ListNames(starting)
+		return nil, nil
+	}
+	if r.Release != "" {
+		genesis, err := r.network.GetGenesis()
+		if err != nil {
+			return err
+		}
+		isHalted, err := r.waitWhileAgreeing(ctx, "vote and serve", names, func(current inventory.Inventory, nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
+			r.recordDigestChecks(current, genesis.Parameters.Depth+digestDelayMargin)
+			return listAwaited(nodes)
+		})
+		if r.unverified = append(r.unverified, r.excludeStragglers(names)...); isHalted || err != nil {
+			return err
+		}
+	} else if maxStragglerCount > 0 {
+		if err := r.network.WaitUntil(ctx, "vote and serve", names, listAwaited); err != nil {
 			return err
 		}
 	}
-	err := r.network.WaitUntilVoting(ctx, names)
+	err := r.network.WaitUntilVoting(ctx, r.excludeStragglers(names))
 	if err != nil {
 		statuses, _ := r.network.CollectStatuses(ctx, nil, observe.DecisionLimits)
 		return cmp.Or(r.CheckDivergence(statuses), err)
 	}
 	return nil
+}
+
+func (r *rollout) excludeStragglers(names []string) []string {
+	return collections.Filter(names, func(name string) bool { return !slices.Contains(r.Stragglers, name) })
 }
 
 // checkCompletion fails if a node is left that the rollout could not restart. If it restarted none,

@@ -18,6 +18,8 @@ const (
 	// chain is idle: it then grows by one empty block a second, and has no transfers to diverge on.
 	digestCheckTimeout = 15 * time.Second
 	idleCheckDelay     = 1500 * time.Millisecond
+	// A node has checked a digest of its own once it has accepted Depth+digestDelayMargin blocks.
+	digestDelayMargin = 2
 	// newBlockTimeout fails a check in which no awaited node has accepted a block for that long.
 	newBlockTimeout = 30 * time.Second
 )
@@ -29,7 +31,21 @@ func (r *rollout) waitForDigestChecks(ctx context.Context, names []string) error
 	if err != nil {
 		return err
 	}
-	return r.waitForBlocks(ctx, names, genesis.Parameters.Depth+2)
+	return r.waitForBlocks(ctx, names, genesis.Parameters.Depth+digestDelayMargin)
+}
+
+// recordDigestChecks takes the nodes out of r.unverified that have accepted blockCount blocks since they began to vote.
+// So one batch is checked while the next one starts.
+func (r *rollout) recordDigestChecks(current inventory.Inventory, blockCount uint64) {
+	isChecked := map[string]bool{}
+	for _, status := range current.Nodes {
+		if !r.IsDone[status.Name] || status.Release != r.Release || !status.IsCastingVotes() {
+			continue
+		}
+		r.votingHeights[status.Name] = cmp.Or(r.votingHeights[status.Name], status.AcceptedHeight)
+		isChecked[status.Name] = status.AcceptedHeight >= r.votingHeights[status.Name]+blockCount
+	}
+	r.unverified = slices.DeleteFunc(r.unverified, func(name string) bool { return isChecked[name] })
 }
 
 // waitForBlocks waits until the named nodes vote and have accepted blockCount more blocks, or fewer on a

@@ -18,7 +18,7 @@ func checkReleaseProposals(ctx context.Context, network *apply.Executor, current
 	if plan.FindQuorumRelease(current) == release || len(plan.FilterByRelease(current.Filter(inventory.NodeStatus.IsPresent), release)) == 0 {
 		return nil
 	}
-	r := &rollout{plan.Rollout{RestartOptions: plan.RestartOptions{Release: release}}, network}
+	r := &rollout{Rollout: plan.Rollout{RestartOptions: plan.RestartOptions{Release: release}}, network: network}
 	return cmp.Or(r.recordRejection(ctx, r.CheckProposals(current)), r.checkEarlierRejection())
 }
 

@@ -63,6 +63,18 @@ type Rollout struct {
 	HasEvidence bool
 	// MovedAtHeights has the accepted height at which the rollout chose each node that had another release.
 	MovedAtHeights map[string]uint64
+	// Stragglers are the restarted nodes that did not vote yet when their batch ended. They count against the next one.
+	Stragglers []string
+}
+
+// CountAllowedStragglers returns how many nodes may still be starting when a batch of batchSize ends: a fifth of a
+// large one, since the slowest of many nodes takes several times the usual. A release's first batch has none.
+func (r *Rollout) CountAllowedStragglers(batchSize int) int {
+	const minBatchSize, stragglerDivisor = 10, 5
+	if batchSize < minBatchSize || len(r.IsDone) == 0 || r.Resync || r.IsRollback || r.Release != "" && !r.HasEvidence {
+		return 0
+	}
+	return batchSize / stragglerDivisor
 }
 
 func (o RestartOptions) ClassifyNode(status inventory.NodeStatus) Applicability {
@@ -115,6 +127,7 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 	rank := slices.Min(collections.Map(batch, rankNode))
 	names := inventory.ListNames(collections.Filter(batch, func(status inventory.NodeStatus) bool { return rankNode(status) == rank }))
 	batchSize := cmp.Or(r.BatchSize, max(1, int(defaultBatchShare*float64(len(current.Filter(inventory.NodeStatus.IsPresent))))))
+	batchSize = max(1, batchSize-len(r.Stragglers))
 	switch {
 	case rank == idleRank:
 		batchSize = len(names)
