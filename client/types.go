@@ -96,6 +96,8 @@ type Parameters struct {
 	Depth             uint64  `json:"depth"`
 	SnapshotInterval  uint64  `json:"snapshot_interval"`
 	EvictionTimeoutMs int     `json:"eviction_timeout_ms"`
+	Verify            string  `json:"verify,omitempty" enum:"budgeted,all"`
+	SignatureBudget   int     `json:"signature_budget,omitempty"`
 }
 
 // Endpoint is the HTTP API of one node.

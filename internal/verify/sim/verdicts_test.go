@@ -26,15 +26,15 @@ func runStoryAboveTheBudget(t *testing.T, seedCount uint64, nodeCount int, story
 	})
 }
 
-// measureVerifiedShare runs the network, and returns the largest share of the signatures that any node verified itself.
-func (c *Cluster) measureVerifiedShare(duration time.Duration) (share float64) {
+// measureVerifiedShare runs the network, and returns the largest share of the signatures that a node outside excluded verified itself.
+func (c *Cluster) measureVerifiedShare(duration time.Duration, excluded ...*node) (share float64) {
 	earlier := map[*node][2]uint64{}
 	for _, n := range c.nodes {
 		earlier[n] = [2]uint64{n.status.Counters.VerifiedSignatures, n.status.Counters.CoveredSignatures}
 	}
 	c.runFor(duration)
 	for _, n := range c.nodes {
-		if n.isRunning() {
+		if n.isRunning() && !slices.Contains(excluded, n) {
 			verified, covered := n.status.Counters.VerifiedSignatures-earlier[n][0], n.status.Counters.CoveredSignatures-earlier[n][1]
 			share = max(share, float64(verified)/float64(verified+covered))
 		}
@@ -60,6 +60,19 @@ func TestEachBuildDividesItsSignaturesDuringARollout(t *testing.T) {
 		}
 		c.finishLoad(5 * time.Second)
 		c.checkPromisedLatency(startedAt)
+	})
+}
+
+func TestLoneCanaryVerifiesEverythingAndTheOthersNoMore(t *testing.T) {
+	runStoryAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
+		canary := c.findProposer()
+		canary.buildNumber++
+		canary.switchRelease(correctRelease)
+		c.runUntilRecovered(5 * time.Second)
+		c.runFor(3 * time.Second)
+		require.NotZero(t, canary.status.Counters.VerifiedSignatures)
+		require.Zero(t, canary.status.Counters.CoveredSignatures)
+		require.Less(t, c.measureVerifiedShare(2*time.Second, canary), 0.4)
 	})
 }
 
