@@ -64,7 +64,7 @@ The budget is a count, not a time, so that the simulator and all machines decide
 | p99 at 15,000/s, ms | 277, 249, 257 | 277, 280, 272 |
 | A further transfer, µs | 9.7, 4.9, 3.6 | **2.8, 2.8, 1.8** |
 
-Three more pairs without `--no-ifma` gave 3.4, 5.2 and 6.8 µs against 2.5, 2.5 and 2.4. The flag made no difference on that machine, which therefore probably lacks IFMA.
+Three more pairs without `--no-ifma` gave 3.4, 5.2 and 6.8 µs against 2.5, 2.5 and 2.4. The flag made no difference on that machine, which probably lacks IFMA.
 Verdicts cost about 20 ms of p99 at 15,000/s there, since a site has only two machines and the third verdict crosses to another.
 
 **The 2 µs are missed in this network.** Each of its 24 validators is also an entry validator, a collector, and the verifier of two others, so it checks an eighth of all
@@ -77,7 +77,14 @@ signatures, in small batches. A profile of all validators on the Xeon without IF
 | Samples and parts without verdicts | 2.9 | Stays, or shrinks |
 | Hashing for verdicts | 2.8 | Stays |
 
-MEASUREMENTS
+**An ordinary validator meets them in four runs of six.** With `--nodes 60 --host-cores 0-14 --rates 30000,50000 --seconds 6` the sites have collectors, so the median validator has no role.
+On an idle EPYC of family 25 without IFMA, a few commits later, a further transfer cost it 2.2, 1.4, 1.0, 1.7, 1.0 and 2.5 µs, with a median of **1.5**. The p99 at 50,000/s was 298 to 391 ms, 94% of the
+signatures were covered, and every audit passed. The busiest validator paid 1.5 to 6.0 µs.
+
+LANE
+
+A rolling upgrade of 24 validators between two builds, four at a time, at 30,000/s without IFMA had a p99 of 678 ms and a slowest transfer of 986 ms, and passed its audit.
+The load ended about 7 s before the rollout did. An earlier run, two at a time, had 610 and 977 ms during the first half of its rollout.
 
 ## Slow must not mean more work
 
