@@ -81,7 +81,8 @@ signatures, in small batches. A profile of all validators on the Xeon without IF
 On an idle EPYC of family 25 without IFMA, a few commits later, a further transfer cost it 2.2, 1.4, 1.0, 1.7, 1.0 and 2.5 µs, with a median of **1.5**. The p99 at 50,000/s was 298 to 391 ms, 94% of the
 signatures were covered, and every audit passed. The busiest validator paid 1.5 to 6.0 µs.
 
-LANE
+Later still, the 24 validators on the shared Xeon, between 20,000 and 40,000/s, alternating and audited: 1.9, 1.8 and 1.5 µs with IFMA, and 1.8, 2.2 and 2.5 without.
+The busiest validator paid 2.0, 1.9 and 2.1 µs with IFMA, and 3.1, 2.8 and 4.3 without.
 
 A rolling upgrade of 24 validators between two builds, four at a time, at 30,000/s without IFMA had a p99 of 678 ms and a slowest transfer of 986 ms, and passed its audit.
 The load ended about 7 s before the rollout did. An earlier run, two at a time, had 610 and 977 ms during the first half of its rollout.
