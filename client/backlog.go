@@ -63,7 +63,7 @@ func (b *backlog) takeTurn() *submission {
 			b.paused = append(b.paused, queue)
 		} else {
 			b.turns = append(b.turns, queue)
-			return queue.entries[0]
+			return queue.entries[0].entry
 		}
 	}
 	return nil

@@ -40,13 +40,13 @@ func (p *Pool) endOutstanding(err error) (runCallbacks func()) {
 	p.urgent, p.timers, p.stats.Outstanding = nil, nil, 0
 	clear(p.refusals)
 	callbacks := make([]func(Answer), len(outstanding))
-	for index, entry := range outstanding {
-		entry.releaseHolder()
-		callbacks[index], entry.callback, entry.heap = entry.callback, nil, nil
+	for index, item := range outstanding {
+		item.entry.releaseHolder()
+		callbacks[index], item.entry.callback, item.entry.heap = item.entry.callback, nil, nil
 	}
 	return func() {
-		for index, entry := range outstanding {
-			callbacks[index](Answer{Attempts: entry.attempts, Err: err})
+		for index, item := range outstanding {
+			callbacks[index](Answer{Attempts: item.entry.attempts, Err: err})
 		}
 	}
 }

@@ -142,7 +142,7 @@ func (p *Pool) findStream(entry *submission, excluded *stream, worstRank rank, n
 // batches and heartbeats, and consecutive ones still go to different nodes.
 func (p *Pool) sendQueues(now time.Duration) {
 	for p.urgent.peekUpTo(now-urgentAge) != nil {
-		p.backlog.insert(p.urgent[0])
+		p.backlog.insert(p.urgent[0].entry)
 	}
 	p.backlog.refillLimits(now)
 	p.failedTurnCount = 0
@@ -161,7 +161,7 @@ func (p *Pool) sendQueues(now time.Duration) {
 }
 
 func (p *Pool) sendUrgent(choice **stream, now time.Duration) (isDequeued bool) {
-	return len(p.urgent) > 0 && p.sendQueued(p.urgent[0], choice, now)
+	return len(p.urgent) > 0 && p.sendQueued(p.urgent[0].entry, choice, now)
 }
 
 func (p *Pool) sendBacklog(choice **stream, now time.Duration) (isDequeued bool) {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 )
@@ -44,35 +43,9 @@ type submission struct {
 	firstNode  *node
 	lastSentAt time.Duration
 
-	// The submission is at heapIndex in heap, which orders it by heapKey.
+	// The submission is at heapIndex in heap.
 	heap      *submissionHeap
 	heapIndex int
-	heapKey   time.Duration
-}
-
-// submissionHeap is a min-heap. A submission is in at most one.
-type submissionHeap []*submission
-
-// insert moves entry from its current heap, if any, to h.
-func (h *submissionHeap) insert(entry *submission, key time.Duration) {
-	entry.leaveHeap()
-	entry.heap, entry.heapKey = h, key
-	heap.Push(h, entry)
-}
-
-// peekUpTo returns the first entry if its key is at most limit, and otherwise nil.
-func (h submissionHeap) peekUpTo(limit time.Duration) *submission {
-	if len(h) == 0 || h[0].heapKey > limit {
-		return nil
-	}
-	return h[0]
-}
-
-func (s *submission) leaveHeap() {
-	if s.heap != nil {
-		heap.Remove(s.heap, s.heapIndex)
-		s.heap = nil
-	}
 }
 
 // countUnrefusedSends returns the number of sends that may have, or may yet have, an effect.
@@ -94,24 +67,4 @@ func (s *submission) releaseHolder() {
 		s.holder.heldCount--
 		s.holder = nil
 	}
-}
-
-func (h submissionHeap) Len() int           { return len(h) }
-func (h submissionHeap) Less(i, j int) bool { return h[i].heapKey < h[j].heapKey }
-
-func (h submissionHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *submissionHeap) Push(value any) {
-	entry := value.(*submission)
-	entry.heapIndex, *h = len(*h), append(*h, entry)
-}
-
-func (h *submissionHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
-	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
-	return last
 }

@@ -174,7 +174,7 @@ func TestOnlyTheFirstResendIsExempt(t *testing.T) {
 	s.submit(s.peers[0].node)
 	s.advance(defaultSilenceTimeout + 3*checkInterval)
 	require.EqualValues(t, 1, s.stats.Resent)
-	entry := s.timers[0]
+	entry := s.timers[0].entry
 	entry.holder.isSilent, s.resendTokens = true, 0
 	require.False(t, s.resendOverdue(entry, s.now))
 }

@@ -140,3 +140,6 @@ give back much of the gain. At 22 µs, 200,000/s needs four and a half cores, wh
 **Shapes.** A row is due when the integral of the rate reaches its index, which has a closed form on a ramp. So a schedule sends exactly its integral, and a constant rate keeps its earlier times.
 
 **The search of `benchmark`.** A probe of 5 s passes 16% above the capacity, since the queue then grows by only 0.8 s. So the best rate is repeated for 15 s, which leaves at most 5%.
+
+**The Pool's timers.** In a backlog of hundreds of thousands, renewing timers took 40% of the generator's CPU time: `container/heap` read two submissions for each comparison, and neither was in the cache.
+A four-way heap with the keys in its array takes 301, 316 and 316 ns a renewal at 300,000, against 1,081, 1,134 and 1,148 (`BenchmarkExpireTimer`, alternately).

@@ -34,3 +34,30 @@ The collapse's hop traces were lost, because I released the machines before chec
 
 **Question.** The first round's collapse and its page faults do not occur on one machine. Do the changes since then end it, and keep 2 s under the faults? Does 30,000/s hold
 without IFMA, and during a rolling upgrade between two builds? Where does the time of a join and of a restart go at this size?
+
+New Zen 5 machines ran `9d7d0446`. Each row is one run, in this order. All runs with IFMA were audited, and passed P1 and P2. P3 failed in the two whose slowest transfer is bold.
+
+| Run | Latency | Median machine busy |
+| --- | --- | --- |
+| 5,000/s, the first 4 s | 179/345/592 | |
+| 5,000/s for 12 s | 170/284/585 | 40% |
+| 30,000/s for 15 s, the machines' first heavy load | 905/**2,755**/**7,693**, with one demotion | 75% |
+| 50,000/s from idle, for 15 s | 394/671/1,080 | 62% |
+| 30,000/s for 20 s, twice | 271/478/774 and 273/507/1,101 | 52% |
+| The proposer's machine paused for 5 s | 353/**2,114**/**3,500**, with two demotions | |
+| A fifth of the machines paused for 5 s | 286/671/1,190 | |
+| A fifth with 200 ms of delay and 5% loss | 304/**1,028**/1,838 | |
+| One node added, which took 14.6 s | 287/539/1,151 | |
+| A rolling upgrade to another build for 60 s, which reached 240 nodes in 75 s | 307/690/1,385 | |
+
+A new network on the same machines then ran with `GODEBUG=cpu.avx512f=off`. These runs were not audited.
+
+| Run | Latency | Median machine busy |
+| --- | --- | --- |
+| 30,000/s for 20 s | 308/906/1,824 | 55% |
+| 50,000/s for 12 s | 417/**1,014**/1,519 | 64% |
+| 150,000/s for 7 s | **Carries 23,600/s** on average, with 6 demotions and 2.1 million refusals | 71% |
+| 30,000/s for 8 s, 5 s after that backlog | 359/824/1,441 | |
+
+In the first heavy load a fifth of the validators fell 3 to 8 s behind, and stolen time rose from 7% to 19% at the 80th percentile. The later runs at a higher rate had neither. So the
+likely cause is still the first touch of the guests' memory, now by the page cache. That was not proven. In the pause, the takeover took 700 ms, and the successor was then demoted for its first large block.
