@@ -29,7 +29,7 @@ from typing import Any
 WARM_UP_SECONDS = 2
 STEAL_PERIOD_SECONDS = 0.02
 STEAL_REDRAW_SECONDS = 5
-REPORTED_COUNTERS = ("demotions", "resent_transfers", "refused_transfers", "route_timeouts", "relay_timeouts", "fetch_requests", "later_ballots")
+REPORTED_COUNTERS: tuple[str, ...] = ("demotions", "resent_transfers", "refused_transfers", "route_timeouts", "relay_timeouts", "fetch_requests", "later_ballots")
 REPORTED_COUNTERS += ("verified_signatures", "covered_signatures", "verdict_timeouts", "incomplete_verdicts")
 
 
