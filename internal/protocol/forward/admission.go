@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -16,6 +17,9 @@ const (
 	// minNetworkWindow. Each gets at least minNodeWindow, since clients send in bursts.
 	minNetworkWindow, minNodeWindow = 12288, 192
 	peakLifetime                    = time.Second
+	// A node also gets minNodeWindow beyond what it answers in windowTime, on average over rateTime. So new transfers
+	// find room beside the backlog of a stall, and a node with many clients gets more than an equal share.
+	windowTime, rateTime = 1200 * time.Millisecond, 3 * time.Second
 	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
 	minCongestingCount = 1024
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
@@ -32,6 +36,9 @@ type admission struct {
 	// fullTime rises with each block that has no room for every recent transfer, and falls with each other one.
 	fullTime time.Duration
 	isFull   bool
+	// answerCount counts the node's answers, of which each weighs less the more blocks have followed it. The last was committed at committedAt.
+	answerCount float64
+	committedAt time.Duration
 	// peakUndecided is the greatest UndecidedTransfers of a recent header, which arrived at peakAt.
 	peakUndecided int
 	peakAt        time.Duration
@@ -81,6 +88,13 @@ func (a *admission) noteBlock(header *chain.Header, now, interval time.Duration)
 	}
 }
 
+// noteCommit takes the number of answers that a block has given. A stall does not lower their rate.
+func (a *admission) noteCommit(now time.Duration, answerCount int) {
+	elapsed := min(now-a.committedAt, proposer.IdleInterval)
+	a.answerCount = a.answerCount*math.Exp(-float64(elapsed)/float64(rateTime)) + float64(answerCount)
+	a.committedAt, a.countedAt = now, 0
+}
+
 // isCongested reports whether blocks leave a backlog, are decided slowly, or do not come although the
 // node holds a window of transfers. A stall without a backlog is no congestion.
 func (f *Forwarder) isCongested() bool {
@@ -90,6 +104,13 @@ func (f *Forwarder) isCongested() bool {
 		delay = max(delay, f.chain.GetDecisionTime()/2) // The proposer leaves a backlog before decisions get that slow.
 	}
 	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
+}
+
+// isSlow reports whether blocks have no room for all recent transfers, or many are decided slowly.
+func (f *Forwarder) isSlow() bool {
+	header := f.chain.GetTip().GetHeader()
+	isLate := header.UndecidedTransfers >= minCongestingCount && f.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(f.step.Parameters)
+	return f.peers.HasQuorum() && (isLate || header.Flags.Has(chain.FlagFull))
 }
 
 // IsThrottled reports whether Submit would refuse payment because the network is congested. If so, it counts as refused.
@@ -114,11 +135,17 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 // hasShare reports whether one more transfer of account fits in the node's window, or the network is not congested.
 func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	a, now := &f.admission, f.step.Now
-	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow)
+	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow+int(a.answerCount*float64(windowTime)/float64(rateTime)))
 	// Transfers outside their nonce window are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {
 		a.hadRoomAt = now
+	}
+	// One account gets only half of the window, and already while decisions are slow. So it cannot make others wait in a full network.
+	accountWindow := max(window/2, minNodeWindow)
+	if count := f.pending.CountAccountEntries(account); count >= accountWindow && isRecent && f.isSlow() &&
+		count-f.countWaiting(&f.pending).byAccount[account] >= accountWindow {
+		return false
 	}
 	if hasRoom || !f.isCongested() {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0

@@ -162,7 +162,9 @@ func TestProposerStatesItsRoomAndRefusesOnlyFarBeyondIt(t *testing.T) {
 
 func TestProposerHasNoRoomWhileItsQueueIsOld(t *testing.T) {
 	h := newProposingHolder(t)
-	require.Greater(t, h.receiveBatch(chain.Batch{Transfers: h.newTransfers(10)}, 0).RecentRoom, uint16(1000))
+	for range 4 {
+		require.Greater(t, h.receiveBatch(chain.Batch{Transfers: h.newTransfers(512)}, 0).RecentRoom, uint16(1000))
+	}
 	h.Now += 500 * time.Millisecond
 	require.EqualValues(t, 1, h.receiveBatch(chain.Batch{Transfers: h.newTransfers(10)}, 0).RecentRoom)
 }

@@ -15,6 +15,9 @@ func (f *Forwarder) stateRoom(ack *message.Ack) {
 	}
 	ack.RecentRoom, ack.OverdueRoom = encodeRoom(recentClass), encodeRoom(overdueClass)
 	q, maxDelay := &f.batches, f.step.Timing.MaxQueueDelay+f.peers.GetBlockInterval()
+	if q.countReady()+q.countUnverified()+q.verifying.transferCount < 2*minRoom {
+		return // The next block takes so few, and would leave the one after it empty.
+	}
 	for _, list := range [...]*batchList{&q.ready[recentClass], &q.verifying, &q.unverified[recentClass]} {
 		if len(list.batches) > 0 && f.step.Now-list.batches[0].addedAt > maxDelay && f.step.Now-list.batches[0].bornAt < mempool.OverdueAge {
 			ack.RecentRoom, ack.OverdueRoom = 1, 1

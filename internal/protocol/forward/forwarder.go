@@ -156,9 +156,10 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 		}
 	}
 	for _, node := range changes.Committed {
+		pendingCount := f.pending.Len()
 		f.settleTransfers(node.Result.ExecutedBlock)
 		f.batches.commitBatches(node)
-		f.admission.countedAt = 0
+		f.admission.noteCommit(f.step.Now, pendingCount-f.pending.Len())
 	}
 	if changes.HasNewTip || changes.IsReorganized {
 		f.pool.nextCheckAt = 0

@@ -117,6 +117,27 @@ func TestCongestedEntryNodeTakesOnlyItsWindow(t *testing.T) {
 	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "a backlog takes no room from new transfers")
 }
 
+func TestWindowFollowsTheRateOfAnswersFromBeforeAStall(t *testing.T) {
+	h := newHolder(parttest.New(t, 300))
+	for range 100 {
+		transfers := h.newTransfers(100)
+		for index := range transfers {
+			require.NoError(t, h.Submit(&transfers[index], 0))
+		}
+		h.Now += 100 * time.Millisecond
+		h.acceptBlock(t, h.BuildBlock(h.Chain.GetTip(), chain.Header{}, transfers...))
+	}
+	h.Now += time.Minute
+	h.extendChain(t, chain.FlagBacklog)
+	require.InDelta(t, 1050, h.submit(2000, 50, 0), 50, "192, and 1.2 s at 1,000 a second, less the decay of one idle interval")
+}
+
+func TestOneAccountGetsHalfOfTheWindowWhileBlocksAreFull(t *testing.T) {
+	h := newHolder(parttest.New(t, 6))
+	h.extendChain(t, chain.FlagBacklog|chain.FlagFull)
+	require.Equal(t, 12288/6/2, h.submit(3000, 1, 0))
+}
+
 func TestEntryNodeThatSeesNoBlockTakesOnlyItsWindow(t *testing.T) {
 	h := newHolder(parttest.New(t, 300))
 	h.Now += time.Minute

@@ -30,8 +30,8 @@ const (
 	intervalRise, intervalFall                 = 4 * time.Millisecond, 2 * time.Millisecond
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
-	// The target time of a decision is unsaturatedFactor times longer while no machine is saturated. The factor falls to 0
-	// as the share of saturated ones rises to saturatedShare, so it passes 1 beyond a sick fifth.
+	// The target time of a decision is unsaturatedFactor times longer while no machine has HighLoad. The factor falls to 0
+	// as the share of those that have rises to saturatedShare, so it passes 1 beyond a sick fifth.
 	unsaturatedFactor, saturatedShare = 1.5, 0.75
 	// From deepRosterSize on, the relay has two more hops, which take Timing.DeepRelayTime for a large block without any queue.
 	deepRosterSize = 500
@@ -121,7 +121,7 @@ func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 	scale := math.Pow(ratio, 1.5)
 	// While cores are free, slow links or a few slow validators delay decisions, which a smaller window would not
 	// speed up. So it then aims at a longer time, in proportion, which cannot overshoot.
-	scale = max(scale, unsaturatedFactor*ratio*(1-p.peers.GetLoadShare(liveness.FullLoad)/saturatedShare))
+	scale = max(scale, unsaturatedFactor*ratio*(1-p.peers.GetLoadShare(liveness.HighLoad)/saturatedShare))
 	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), float64(p.getMaxWindow()))), true
 }
 
