@@ -41,25 +41,29 @@ func (f *Forwarder) updateWindows(acknowledged packet, ack message.Ack) {
 	}
 }
 
-// getAllowance returns how many transfers of class l may send now. While the proposer has no room, that is one
-// datagram in each block interval, whose acknowledgement tells when it has.
+// getAllowance returns how many transfers of class l may send now. While its window is full, that is one datagram in
+// each block interval. It carries the accounts that send little, and its acknowledgement tells when there is room.
 func (f *Forwarder) getAllowance(l *link, class ageClass) int {
-	if l.windows[class] == 0 {
-		return math.MaxInt
-	}
-	unackedCount := l.countUnacked(class)
-	for _, batch := range l.sealed {
-		if batch.class == class {
-			unackedCount += len(batch.entries)
-		}
-	}
-	switch allowance := l.windows[class] - unackedCount; {
-	case allowance >= message.TransfersPerDatagram:
-		return allowance
-	case unackedCount == 0 && f.step.AwaitDeadline(l.classSentAt[class]+f.peers.GetBlockInterval()):
+	switch free := l.getFreeWindow(class); {
+	case free >= message.TransfersPerDatagram:
+		return free
+	case f.step.AwaitDeadline(l.classSentAt[class] + f.peers.GetBlockInterval()):
 		return message.TransfersPerDatagram
 	}
 	return 0
+}
+
+func (l *link) getFreeWindow(class ageClass) int {
+	if l.windows[class] == 0 {
+		return math.MaxInt
+	}
+	free := l.windows[class] - l.countUnacked(class)
+	for _, batch := range l.sealed {
+		if batch.class == class {
+			free -= len(batch.entries)
+		}
+	}
+	return free
 }
 
 func (l *link) countUnacked(class ageClass) (count int) {

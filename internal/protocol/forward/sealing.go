@@ -47,7 +47,8 @@ func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount]
 	return batches, loose
 }
 
-// sealBatch fixes the transfers of a batch. Verdicts need a stream, so without one every validator verifies the batch.
+// sealBatch fixes the transfers of a batch. Verdicts need a stream, and a batch beyond the window does not wait for any.
+// The proposer then gathers them.
 func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStream bool) {
 	if len(entries) == 0 {
 		return
@@ -57,7 +58,7 @@ func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStrea
 	for index, entry := range entries {
 		batch.transfers[index], batch.bornAt, entry.Route.BatchID = entry.Transfer, max(batch.bornAt, entry.BornAt), batch.id
 	}
-	if hasStream {
+	if hasStream && f.pool.getFreeWindow(class) >= message.TransfersPerDatagram {
 		batch.gathering = f.verifier.Gather(batch.transfers)
 	}
 	f.pool.sealed, f.pool.classSentAt[class] = append(f.pool.sealed, batch), f.step.Now

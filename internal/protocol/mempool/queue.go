@@ -232,6 +232,11 @@ func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 	}
 	if entry.isWaiting, entry.Route.Stamp, entry.Route.PromisedHeight = true, 0, 0; entry.IsOverdue(now) {
 		entry.turn = 0
+	} else if entry.turn != 0 && entry.turn <= q.currentTurn {
+		// Its turn has passed, and would put all of a busy account's resends before the other accounts.
+		share := q.accounts[entry.From]
+		share.lastTurn = max(share.lastTurn, q.currentTurn) + 1
+		entry.turn, q.accounts[entry.From] = share.lastTurn, share
 	}
 	q.pushEntry(entry)
 }

@@ -32,6 +32,18 @@ func TestBusyAccountNeitherFillsTheQueueNorDelaysAnother(t *testing.T) {
 	require.Len(t, q.Take(time.Millisecond, 1000, 0, math.MaxInt, isAnyEntry), 699, "one account alone gets all the capacity")
 }
 
+func TestResendsOfABusyAccountDelayNoOther(t *testing.T) {
+	q := NewQueue(1000)
+	for nonce := range uint64(100) {
+		addTransfer(q, 0, 1, nonce, 0)
+	}
+	for _, entry := range q.Take(0, 100, 0, math.MaxInt, isAnyEntry) {
+		q.Requeue(0, entry)
+	}
+	other := addTransfer(q, 0, 2, 0, 0)
+	require.Contains(t, q.Take(0, 2, 0, math.MaxInt, isAnyEntry), other)
+}
+
 func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 	const now = time.Minute
 	q := NewQueue(1000)
