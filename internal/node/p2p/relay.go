@@ -36,7 +36,7 @@ type Message struct {
 	From chain.ValidatorID
 	// Tail, unless it is nil, is a result of Handlers.ClaimTail, and continues Payload.
 	Payload, Tail []byte
-	// SentAt is the start of the write, on the sender's wall clock.
+	// SentAt is the start of the write, or of the wait for a stream that was full or not open, on the sender's wall clock.
 	SentAt time.Time
 }
 
@@ -120,7 +120,7 @@ func (n *Network) flushQueue(peer chain.ValidatorID) {
 			n.startTask(func() { n.drainQueue(peer, nil) })
 			return
 		}
-		parts := n.prependTime(message.parts)
+		parts := n.prependTime(message.parts, 0)
 		s.tcp.beginBatch(false)
 		if err := writeFrame(s.tls, n.side.Load(), parts); err != nil || !s.tcp.tryEndBatch() {
 			n.startTask(func() { n.finishMessage(s, message, parts, err) })
@@ -184,7 +184,7 @@ func (n *Network) drainQueue(peer chain.ValidatorID, written *queuedMessage) {
 		case s == nil:
 			nextDialAt = n.getTime() + redialInterval
 			n.openRelayStream(peer)
-		case n.sendFrame(s, messageWriteTimeout, n.prependTime(message.parts)...) != nil:
+		case n.sendFrame(s, messageWriteTimeout, n.prependTime(message.parts, n.getTime()-message.sentAt)...) != nil:
 			n.streams.closeStream(s)
 		default:
 			sent = message
@@ -194,9 +194,9 @@ func (n *Network) drainQueue(peer chain.ValidatorID, written *queuedMessage) {
 	}
 }
 
-// prependTime returns the parts of a message's frame.
-func (n *Network) prependTime(parts [][]byte) [][]byte {
-	return append([][]byte{binary.BigEndian.AppendUint64(nil, uint64(n.config.readWallClock().UnixMicro()))}, parts...)
+// prependTime returns the parts of a message's frame. Its time is queueTime ago.
+func (n *Network) prependTime(parts [][]byte, queueTime time.Duration) [][]byte {
+	return append([][]byte{binary.BigEndian.AppendUint64(nil, uint64(n.config.readWallClock().Add(-queueTime).UnixMicro()))}, parts...)
 }
 
 // openRelayStream adds a stream to the table, unless the dial fails.

@@ -2,13 +2,16 @@ package fetch_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/relay"
@@ -139,4 +142,34 @@ func TestNodeSendsWholeBlocksOnceTwoPeersReportDamagedChunks(t *testing.T) {
 	r.fetcher.ReceiveChunk(10, message.BlockPrefix{Assignment: relay.Assignment{CoversMachine: true}, Stamp: 7}, message.NewChunk(r.block, 0))
 	_, acks := r.PopPackets(message.KindAck)
 	require.NotEmpty(t, message.ReadAck(acks[0]).Refused)
+}
+
+func TestChunkThatCameFromThisMachineIsNotPassedOnThereAgain(t *testing.T) {
+	r := newChunkReceiver(t, 4)
+	r.receiveChunks(1, relay.Assignment{}, 0)
+	require.Empty(t, r.receiveChunks(10, relay.Assignment{CoversMachine: true}, 0).Messages)
+	require.Len(t, r.receiveChunks(10, relay.Assignment{CoversMachine: true}, 1).Messages, 2)
+}
+
+func TestLoadedNodeFetchesNothingWhileTheRelayBringsEarlierBlocks(t *testing.T) {
+	for load, isFetched := range map[liveness.Load]bool{liveness.MediumLoad: true, liveness.FullLoad: false} {
+		r := newChunkReceiver(t, 1)
+		r.Peers.SetOwnLoad(load)
+		r.Peers.UpdateLiveness(true)
+		child := chain.Hash{2}
+		r.fetcher.NoteBranch(10, &message.Branch{FromHeight: 1, Parent: r.block.Parent, Stances: []snow.Stance{{Preferred: r.block.ID}, {Preferred: child}}}, true)
+		requestsChild := func() bool {
+			r.Now += 20 * time.Millisecond
+			r.fetcher.Step()
+			_, bodies := r.PopPackets(message.KindFetch)
+			return slices.ContainsFunc(bodies, func(body *wire.Reader) bool { return message.ReadFetchRequest(body).BlockID == child })
+		}
+		isRequested := false
+		for index := range 3 {
+			r.receiveChunks(13, relay.Assignment{}, index)
+			isRequested = requestsChild() || isRequested
+		}
+		require.Equal(t, isFetched, isRequested)
+		require.True(t, isFetched || requestsChild(), "the relay has stopped")
+	}
 }

@@ -66,6 +66,9 @@ type Fetcher struct {
 	catchingUpUntil time.Duration
 	// Until pacedUntil, a node that is catching up asks for no new block before nextRequestAt.
 	pacedUntil, nextRequestAt time.Duration
+	// The relay last brought a new piece of relayedHeight, at relayedAt.
+	relayedHeight uint64
+	relayedAt     time.Duration
 	// handover names this node as the successor, and waits for its parent.
 	handover *chain.Block
 	// failedStamps are those of the latest delegations, which have all timed out. A late acknowledgement clears them too.
@@ -185,6 +188,9 @@ func (f *Fetcher) Step() {
 	}
 	for _, missing := range f.missing {
 		if partial := f.findPartial(missing.id); !f.step.AwaitDeadline(missing.dueAt) || partial != nil && partial.isComplete() {
+			continue
+		}
+		if f.isQueuedInRelay(missing.height) {
 			continue
 		}
 		if missing.requestCount == 0 && now < f.pacedUntil && f.isCatchingUp() {

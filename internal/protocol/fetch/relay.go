@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/step"
@@ -25,6 +26,8 @@ type blockCopies struct {
 	height uint64
 	// plannedHops keeps a piece that arrives twice, as from both roots, from being passed on twice.
 	plannedHops []plannedHop
+	// passedLocally has the index of each piece that another validator of this machine has passed on.
+	passedLocally []int
 	// wholeReceivers were sent the block's own encoding. delta is its latest other one, from deltaBase.
 	wholeReceivers []chain.ValidatorID
 	deltaBase      chain.Hash
@@ -85,6 +88,9 @@ func (f *Fetcher) relayPiece(from chain.ValidatorID, prefix message.BlockPrefix,
 	if !isFenced && f.isNewPiece(p) {
 		arrival := step.Arrival{Height: p.header.Height, BlockID: p.id, Tree: f.getRoute(p).Tree, From: from, IsFetched: missing != nil && missing.requestedFrom == from}
 		f.step.Output.Arrivals = append(f.step.Output.Arrivals, arrival)
+	}
+	if missing == nil || missing.requestedFrom != from {
+		assignment.CoversMachine = f.noteRelayed(from, p) && assignment.CoversMachine
 	}
 	if !isFenced && assignment.HasWork() {
 		f.sendHops(p, f.peers.GetTopology().PlanAssignment(f.getRoute(p), assignment))
@@ -227,7 +233,9 @@ func (f *Fetcher) reassignUnacked() {
 func (f *Fetcher) reassign(failed delegation) {
 	// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
 	isCurrent := failed.piece.header.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
-	if replacement, found := f.peers.GetTopology().Reassign(f.getRoute(failed.piece), failed.Hop); found && isCurrent && !failed.isDuplicated {
+	// A further copy would only make a loaded machine later.
+	isLoadedLeaf := !failed.Assignment.HasRange() && f.peers.GetLoad(failed.To) >= liveness.HighLoad
+	if replacement, found := f.peers.GetTopology().Reassign(f.getRoute(failed.piece), failed.Hop); found && isCurrent && !isLoadedLeaf && !failed.isDuplicated {
 		f.sendHop(failed.piece, replacement, false)
 	}
 }
