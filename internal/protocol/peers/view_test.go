@@ -84,3 +84,17 @@ func TestShortTermsFenceOnlyASilentProposer(t *testing.T) {
 		require.Equal(t, []bool{!hasShortTerms, true, false}, []bool{v.Peers.IsFenced(1), v.Peers.IsFenced(2), v.Peers.IsFenced(3)})
 	}
 }
+
+func TestSuspectedProposerKeepsItsRoleWhileItsBlocksArrive(t *testing.T) {
+	const rosterSize, incumbent = 9, 9
+	v := parttest.NewWithID(t, rosterSize, 1)
+	getProposer := func() chain.ValidatorID { return v.Peers.GetID(v.Peers.GetRoles().Proposers[0]) }
+	for range 10 {
+		v.AttachBlock(v.BuildBlock(v.Chain.GetTip(), chain.Header{Proposer: incumbent, Successor: incumbent}))
+		v.PassTime(100*time.Millisecond, rosterSize-1)
+	}
+	require.False(t, v.Peers.IsLive(incumbent-1))
+	require.EqualValues(t, incumbent, getProposer(), "a late heartbeat has moved the role")
+	v.PassTime(time.Second, rosterSize-1)
+	require.NotEqualValues(t, incumbent, getProposer())
+}

@@ -146,9 +146,13 @@ func TestLargeFirstBlockLengthensTheSuccessorsDeadlines(t *testing.T) {
 
 func TestOwnPauseDoesNotCountAsLateness(t *testing.T) {
 	b := newBackup(t, 3)
-	require.False(t, b.runProbes(liveness.Interval, loseAllProbes))
+	b.owesBlocks = true
+	b.verifyBlock(0)
+	acknowledgeProbe := func(int) uint64 { return 2 }
+	require.False(t, b.runProbes(time.Second, acknowledgeProbe))
 	b.Now += 500 * time.Millisecond
-	require.False(t, b.runProbes(time.Second, func(int) uint64 { return 1 }))
+	require.False(t, b.runProbes(2*liveness.Interval, acknowledgeProbe), "the next block may wait in the socket")
+	require.True(t, b.runProbes(time.Second, acknowledgeProbe))
 }
 
 // The proposer acknowledges every probe, and sends no block.

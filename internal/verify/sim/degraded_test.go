@@ -47,9 +47,10 @@ func TestSlowFifthIsAvoidedButKeepsUpAndStaysInTheRoster(t *testing.T) {
 func TestDegradedValidatorsCountOnceTheQuorumNeedsThem(t *testing.T) {
 	t.Parallel()
 	c := startOnReferenceMachines(t, 1, 1)
-	delayLinks(c.nodes[:3], 200*time.Millisecond)
+	delayLinks(c.nodes[:2], 200*time.Millisecond)
 	c.runFor(2 * time.Second)
-	for _, n := range c.nodes[3:8] {
+	c.requireLiveCount(t, 13)
+	for _, n := range c.nodes[2:7] {
 		n.crash()
 	}
 	c.requireProgress(20, 15*time.Second)
