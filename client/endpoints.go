@@ -24,6 +24,8 @@ const (
 	minRefreshInterval = 250 * time.Millisecond
 	maxRefreshInterval = 10 * time.Second
 	targetNodeCount    = 32
+	// A Pool that loses its only working node can learn of no other, so it then looks every soleNodeRefreshInterval.
+	soleNodeRefreshInterval = time.Second
 	// maxExtraDials bounds the endpoints that get a further connection in one minRefreshInterval
 	// because their first has no heartbeat yet.
 	maxExtraDials = 4
@@ -173,7 +175,7 @@ func (p *Pool) runRefresh() {
 	for attemptCount := 0; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
 		select {
 		case <-p.refreshSignal:
-		case <-time.After(maxRefreshInterval):
+		case <-time.After(p.getRefreshInterval()):
 		case <-p.ctx.Done():
 		}
 		source := p.chooseSource()
@@ -193,6 +195,15 @@ func (p *Pool) runRefresh() {
 		p.isDiscovering = p.isDiscovering && err != nil && attemptCount < maxDiscoveryAttempts
 		p.mutex.Unlock()
 	}
+}
+
+func (p *Pool) getRefreshInterval() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.countWorking() <= 1 && !p.options.FixedEndpoints {
+		return soleNodeRefreshInterval
+	}
+	return maxRefreshInterval
 }
 
 // forgetUnlisted stops expecting the endpoints that source no longer names. Only a serving node hears
