@@ -42,6 +42,9 @@ Latencies are p50/p99/max in ms. Simulated runs have 600 validators, four to a m
 | --- | --- | --- | --- |
 | Machines and chunks | Simulated, 15,000/s, which both builds were then too slow for | 10,100 answers/s; streams 14.0% of a core; 708 fetches | 12,800 answers/s; 8.4%; 127 fetches |
 | The stepping goroutine writes first | Dense, 30,000/s, one pair on a busy machine: the mean `forward` time, and the p90 of the locks | 33 and 110 ms | 8 and 87 ms |
+| | The same with verdicts, three alternating pairs: `forward` | 19.5, 19.7, 19.6 | 4.1, 4.6, 4.0 |
+| | The p90 of the locks | 68, 70, 79 | 60, 64, 64 |
+| | Transfers' p50, and p99 | 250, 254, 271; 376, 378, 378 | 233, 240, 255; 369, 380, 359 |
 | Busy machines relay nothing | Simulated, 18,000/s | 399/551/934 | 393/526/650 |
 | The same | Simulated, 30,000/s, overloaded | 23,960 answers/s; 212 relay timeouts | 24,160; 785. No gain |
 | One buffer for the chunks, and only the encodings of committed blocks | Dense, 45,000/s, three alternating runs: peak MiB | 239, 244, 239 | 209, 209, 206 |
@@ -54,6 +57,12 @@ the runs at 45,000/s (443, 520, 420 against 434, 432, 401) did not repeat.
 Not timed by themselves: the proposer serves its own machine last, the idle trees' streams stay open, and verifiers avoid occupied machines. With an MTU of 1,500 on loopback, 30,000/s took 207/283/324 and passed the audit.
 
 With a fifth of the machines paused for 4 s, the proposer's among them, 30,000/s took 423/1,392/1,772 (simulated, `--cost-scale 0.6`, at which the median machine is about as busy as a real Zen 5 one).
+
+With 2,004 validators and no fault, the same rate and scale took 291/399/718 (3 s).
+
+**On 150 real machines,** validators received 1.06 times the blocks' bytes at 30,000/s. In the first heavy run after their start, when a fifth of them was saturated, it was 1.8 times, with 33 relay timeouts for each validator. By reading the code: each late
+acknowledgement moved a chunk to the machine's next validator, which passed it on again, and fetches overtook chunks that waited in the streams. Now a chunk is passed on once in a machine, a loaded machine gets no second copy, and it fetches nothing while
+the relay still brings it earlier blocks. These three have unit tests and no measurement. That run's trace blamed an idle relay for 203 ms, probably its wait for a full stream, which now counts as the receiver's.
 
 **The trace found the second change.** The first `explain --heights` showed 16 to 18 ms of `forward` at each hop. A node on one core has one Go thread, and the goroutine that was readied last runs first. That was the verifier, so
 "forward before verifying" was true only of the engine's output.
