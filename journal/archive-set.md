@@ -58,3 +58,8 @@ without a copy or a discard. With archive nodes the opposite held: a discard did
 
 That rule makes a wrong discard costly. After a drain of the only archive and a wipe of its successor, an unforced `discard 1-5` succeeded, and clients got 410 for blocks
 that the next `up` copied from the drained disk. `discard` now reads the drained disks first.
+
+## An archive node that release 1 has forgotten
+
+Release 1 stores no name of an evicted archive node that was started by hand, and a chain may have run it before any later release. So an upgrade under `--archive 0` disabled the archives, and discarded blocks which that node lacked.
+The evictions in the chain cannot decide it, since they name no role and may be pruned. A chain with format-0 blocks now counts as unknown until `snownet disable-archives`. Repeating `--archive 0` on `up` was rejected as the confirmation, because scripts pass it every time.

@@ -83,3 +83,23 @@ disk's writes. It would tie pruning, spare files, rival blocks and salvage toget
 
 `audit --replay-all` indexed the chain's decisions in passes of two million, and read all of them in each pass, even with no answer to check: 120 passes over 250 million. It now indexes only the decisions of its answers.
 Decoding JSON was 45% of its CPU time. With the faster decoder it replayed 4.6, 4.0 and 4.4 million transfers in its first 5 s on three cores, against 3.1, 2.6 and 3.0 million.
+
+## Generating
+
+`generate` decoded, executed and wrote on one thread. Each of those, the index and the upload now has its own. On 32 cores of an AMD EPYC, with 12 million transfers and three alternating runs,
+it went from 0.58, 0.65 and 0.65 million transfers/s to 0.99, 1.00 and 0.96, although it now builds the index too. The audit of that chain went from 0.33, 0.40 and 0.39 to 1.35, 1.34 and 1.24.
+Both figures include the other changes between the two builds.
+
+What is left is signing: without it, three cores make 1.3 million transfers/s of a short chain, and 0.66 million of 250 million while other work ran. Taking public keys from the genesis instead of deriving them changed the CPU time
+of 3 million transfers from 69, 72 and 72 s to 63, 62 and 71 s on a busy machine. One field inversion for a batch of signatures would save another fifth, and was not built.
+
+## Half an hour at 30,000 transfers/s
+
+Six or seven validators, the load generator and an S3 server shared three cores, under 5 joins, 4 drains, 14 restarts and 13 crashes. In samples two minutes apart the validators had 152 to 172 MiB of private memory, 42 to 60 descriptors
+and at most 617 MiB of disk, and the archive node 141 to 183 MiB and 52 to 58 descriptors. Its disk grew to 739 MiB beside 4.5 GiB in the store. No transfer stayed pending, and an audit replayed all 53 million.
+
+The run says little about latency. Compilers and tests used the same cores during most of it, and eight of its fifteen windows had a p99 over 1 s, up to 75 s. In a quiet window the server was paused for 90 s under
+40 readers of old statements: the p99 was 325 ms, against 263 to 782 in the other windows below 1 s. Those readers filled the slots of all statements, so now only one read at a time waits for a silent store.
+
+A fault test later found a third surprise of Pebble. It creates an empty log although logs are disabled, flushes it in the next `Open`, and repeats a failed flush at once. So a node that started on a full disk
+spun and could not stop. The test that failed each write had only ever opened a new database.
