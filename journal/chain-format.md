@@ -56,13 +56,13 @@ Decoding thus costs a validator about 0.01 µs more for each transfer, of 3.3 µ
 
 ## Room for later work
 
-None of this is built. Each part fits the format without another switch mechanism.
+Each part fits the format without another switch mechanism.
 
 - **Other transactions** take the unassigned tags: opening an account, replacing a key, placing, settling and releasing a hold, and a group, which is a count and that many
   tagged members. Each begins with `from` and `nonce`, so the pools and the nonce index need no other key. Each signs its own four-byte tag, 8 bytes of the genesis hash and the
   SHA-256 of its fields, which is 44 bytes again. A member of a group also hashes the group, so that it cannot be sent alone.
 - **The block limit** belongs in the state, with a change kind, since an existing genesis cannot gain a parameter. The decoder keeps a fixed ceiling below 65,535, the width of a delta's
-  indexes, and execution checks the limit.
+  indexes, and execution checks the limit. It was [built as a parameter](batches-and-windows.md#the-block-limit) after all, and batches without stored outcomes.
 - **Whole batches.** A further tag holds a collector's ID, a count, that many transactions and the collector's verdict. A batch that stays whole may hold used nonces, and the outcome
   `NonceUsed` already exists for them. Waiting nonces would need a stored outcome. Later verdicts travel beside the block, so that they do not change its ID.
 - **A paged commitment**, [since built](paged-state.md), replaces the ledger's hash, which is already a separate 32-byte input of the state's hash, by the root of a tree of pages. No block commits to the snapshot's bytes, so

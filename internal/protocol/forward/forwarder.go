@@ -1,6 +1,7 @@
 // Package forward owns the undecided transfers of one validator, and their route to the proposer.
 //
-// A transfer goes from its entry validator to a collector in the same site, and on to the proposer.
+// A transfer goes from its entry validator to a collector in the same site, and on to the proposer in a batch.
+// Entry validators and collectors order transfers by age and account. The proposer only queues batches.
 // Every holder keeps it until its nonce is decided, and sends it again only if its route changes or
 // one timeout expires: that for the next hop's acknowledgement, or that for its appearance in a block.
 // A window bounds the unacknowledged packets, so lateness never makes a holder send faster.
