@@ -32,7 +32,7 @@ it applies only the remedies that the episode's faults justify, so a `recover` c
 
 ## Result
 
-A seed takes about 5 s of one core. The first 1,500 runs found nine bugs:
+A seed takes about 5 s of one core. The first 1,700 runs found eleven bugs:
 
 | Bug | Fix |
 | --- | --- |
@@ -45,6 +45,8 @@ A seed takes about 5 s of one core. The first 1,500 runs found nine bugs:
 | An agent on a reinstalled host with restored data added no `default` release if it had another one | It looks for that name |
 | A removed stop marker returned after a power loss, so a node stayed stopped | The removal is synced |
 | On a full disk, Pebble retried its first flush forever, and the node could not stop | Opening the index flushes nothing |
+| An agent that crashed within a heal left a link fault that the status did not show | The record changes last |
+| A Pool that knew one node looked for others only every 10 s, and was late when that node moved | It looks every second |
 
 More failures were the test's own. Its checks were wrong to assume that a read's position never exceeds its height, that a log below
 the history counts as a copy, that a roster of three evicts a dead member, that neither a hand-started node nor a history store holds a copy, and that `down --delete` fails if a host of drained nodes is unreachable.

@@ -256,6 +256,14 @@ func (r *record) changeCuts(request ActionRequest) error {
 	r.LinkFaults = slices.DeleteFunc(r.LinkFaults, func(fault nodeconfig.LinkFault) bool { return isReplaced(fault.ID) })
 	switch {
 	case request.Action == Heal:
+		// The record changes last, so that the status shows the fault for as long as the process may have it.
+		if err := r.writeControl(); err != nil {
+			return err
+		}
+		if err := r.environment.SendSignal(r.Process, syscall.SIGHUP); err != nil {
+			return err
+		}
+		return r.write()
 	case len(r.Cuts)+len(r.LinkFaults) >= maxCutCount:
 		return fmt.Errorf("the node already has %d partitions and link faults: run 'snownet fault heal'", maxCutCount)
 	case request.Action == Partition:

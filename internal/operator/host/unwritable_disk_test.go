@@ -65,3 +65,18 @@ func TestStopOnADiskThatRefusesEveryWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, stopped.ShouldRun)
 }
+
+func TestStatusShowsAPartitionUntilItsHealHasReachedTheNode(t *testing.T) {
+	t.Parallel()
+	local, _ := newStoppedHost(t)
+	failures, err := local.ApplyAction(t.Context(), ActionRequest{Action: Partition, Names: []string{"n0"}, Cut: 7})
+	require.NoError(t, err)
+	require.Empty(t, failures)
+	controlPath := local.getPath(nodesDirectoryName, "n0", controlFileName)
+	require.NoError(t, errors.Join(os.Remove(controlPath), os.MkdirAll(filepath.Join(controlPath, "entry"), 0o700)))
+	failures, _ = local.ApplyAction(t.Context(), ActionRequest{Action: Heal, Names: []string{"n0"}})
+	require.Len(t, failures, 1)
+	current, err := local.readRecord("n0")
+	require.NoError(t, err)
+	require.Equal(t, []uint64{7}, current.Cuts)
+}

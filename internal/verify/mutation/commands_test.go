@@ -30,7 +30,7 @@ var commandBugs = []plantedBug{
 		"operator/cluster", "TestOperatorsWithTwoDirectories", "only copy",
 	},
 	{
-		"resyncing a chain that no other node has", "operator/cluster/chains.go",
+		"resyncing a chain that no other node has", "operator/observe/chains.go",
 		"case block.ID != blockID:", "case false:",
 		"operator/cluster", "TestResyncKeepsAChain", "not in the network's chain",
 	},
@@ -40,8 +40,8 @@ var commandBugs = []plantedBug{
 		"operator/cluster", "TestShortFaultEndsNoOtherFault", "names [n0",
 	},
 	{
-		"leaving the nodes that join out of a rollout", "operator/cluster/restart.go",
-		"case r.includesJoiners && status.Release != \"\"", "case false && status.Release != \"\"",
+		"leaving the nodes that join out of a rollout", "operator/plan/rollout.go",
+		"case r.IncludesJoiners && status.Release != \"\"", "case false && status.Release != \"\"",
 		"operator/cluster", "TestRolloutIncludes", "should have 8",
 	},
 	{

@@ -286,7 +286,23 @@ func (w *world) wipeNodes(random *rand.Rand, directories ...nodeDirectory) {
 
 func (w *world) runChurn(random *rand.Rand) {
 	w.changeEpisode(func(e *episodeState) { e.hasDeletingCommand = true })
-	w.operate(random, operation{arguments: []string{"churn", "--duration", drawFaultDuration(random).String(), "--rate", "0.7", "--max-down", "0.2", "--seed", fmt.Sprint(random.Uint32())}})
+	planned := operation{arguments: []string{"churn", "--duration", drawFaultDuration(random).String(), "--rate", "0.7", "--max-down", "0.2", "--seed", fmt.Sprint(random.Uint32())}}
+	if planned.operator = drawElement(random, w.operators...); w.operate(random, planned) {
+		return
+	}
+	// Only an 'add' with the same options takes over a node that the churn has created but not started.
+	w.changeEpisode(func(e *episodeState) {
+		e.unfinishedCommands = append(e.unfinishedCommands, func() {
+			type entry struct {
+				State   string
+				Release string `json:"first_release"`
+			}
+			stored, _ := statefile.ReadJSON[struct{ Nodes []entry }](filepath.Join(planned.operator.directory, "network.json"))
+			for _, created := range filterSlice(stored.Nodes, func(node entry) bool { return node.State == string(inventory.Creating) }) {
+				w.startCommand(planned.operator, "add", "--release", created.Release, "--timeout=90s").wait()
+			}
+		})
+	})
 }
 
 // runNeedlessRecovery must lose nothing unless another action has destroyed a disk.

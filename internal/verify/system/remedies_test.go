@@ -192,6 +192,16 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.State == "draining" }), "drain")
 	w.checkLastCopies()
 	lost := readLocked(w, func() heights { return w.blocks.lost })
+	for _, listed := range status.Nodes {
+		if listed.Detail == nil || round == 0 {
+			continue
+		}
+		for _, withheld := range listed.Detail.WithheldRanges {
+			if lost.Contains(withheld.Last + 1) { // The lost block was their proof.
+				run("adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last))
+			}
+		}
+	}
 	for _, missing := range status.MissingHeights.Subtract(status.MissingHeights.Subtract(lost)) {
 		run(slices.Concat([]string{"discard", fmt.Sprint(missing.First, "-", missing.Last)}, []string{"--force"}[:min(round/2, 1)])...)
 	}
