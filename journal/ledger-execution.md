@@ -16,6 +16,17 @@ Each row adds one change. The figures are ns for a transfer, in one run each on 
 
 With 30,000,000 accounts, the first change took Zipf from 865 to 248, and uniform senders from 992 to 188. Its four parts were not timed separately.
 
+Both changes together, in three alternating runs on a busy machine:
+
+| Accounts, senders | Before | After |
+| --- | --- | --- |
+| 1,000,000, Zipf in order | 283 to 374 | 110 to 139 |
+| 1,000,000, Zipf 2 blocks late | 564 to 738 | 143 to 212 |
+| 1,000,000, Zipf 60 blocks late | 1,398 to 1,623 | 253 to 286 |
+| 1,000,000, uniform | 556 to 814 | 177 to 248 |
+| 30,000,000, Zipf 2 blocks late | 748 to 765 | 163 to 171 |
+| 30,000,000, uniform | 935 to 982 | 184 to 190 |
+
 ## What each change removes
 
 - **Look-ups.** A transfer probed the overlay's table about eight times, and its ancestors' for each new account. Now one loop gives each account its position, one loads them all so that
