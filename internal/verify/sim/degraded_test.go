@@ -72,3 +72,19 @@ func TestNobodyIsAvoidedIfAllLinksOrAWholeSiteAreSlow(t *testing.T) {
 	c.startLoad(100, 5*time.Second)
 	c.requireLiveCount(t, 6)
 }
+
+// After half of the heartbeat counter's range, each side takes the other's counters for older than those that it knows.
+func TestHealAfterHalfAWrapOfTheHeartbeatsKeepsP3(t *testing.T) {
+	t.Parallel()
+	c, err := newCluster(newReferenceConfig(1, 9))
+	require.NoError(t, err)
+	c.startLoad(0, time.Second)
+	c.partitionSites()
+	c.runFor(5 * time.Minute)
+	c.heal()
+	healedAt := c.now
+	c.setLoad(100)
+	c.runFor(3 * time.Second)
+	c.requireLiveCount(t, 9)
+	require.NoError(t, c.findLateTransfer(t, healedAt))
+}
