@@ -1,7 +1,7 @@
 # The stalls and late answers that remain
 
-Each known issue under "Stalls" and "Misses of P3" was examined once more. Six were fixed: `drain-below-three-awaits-eviction`, `late-behind-borderline-proposer`, `narrow-link-delays-site-peer`, `late-at-end-of-delay`,
-and under "Other" `roster-slot-leak` and `lenient-validators-replace-proposer`. `slow-backlog-with-racing-proposers` no longer occurs in its eight seeds. The arguments below are on paper.
+Each known issue under "Stalls" and "Misses of P3" was examined once more. Five were fixed: `drain-below-three-awaits-eviction`, `late-behind-borderline-proposer`, `narrow-link-delays-site-peer`, `late-at-end-of-delay`,
+and under "Other" `roster-slot-leak`. `slow-backlog-with-racing-proposers` no longer occurs in its eight seeds. The arguments below are on paper.
 
 ## No safe protocol ends these
 
