@@ -43,6 +43,7 @@ Refusing before the signature check, the cache of nonce states and the later res
 offered, against 10,500 to 11,500/s in three earlier runs. They carry about 13,000/s with a p99 of 1 s. That one run had no demotion, and two of the earlier ones had one.
 
 On 32 idle Zen 3 cores, six validators carried 150,000/s from three generators with a p99 of 247 to 268 ms, in three audited runs. With only the large blocks, 30 to 40% stayed pending.
+In one dense run from 10,000 to 30,000/s, in which one validator proposed every block, a further transfer cost it 2.6 µs, and the median validator 1.4.
 With `--proposers 3`, the dense network carried 36,000/s at 459 / 684 ms.
 
 ## What went wrong
@@ -59,4 +60,5 @@ With `--proposers 3`, the dense network carried 36,000/s at 459 / 684 ms.
 ## What remains
 
 Building and executing a block still hold the engine's lock, though signature checks do not. Moving them out needs a ledger that can be read during a commit.
+A resend of a decided transfer makes its entry validator scan that transfer's whole block, which large blocks made dearer.
 A proposer's own pool, and an entry validator's while the network is congested, are still visited once for each block.

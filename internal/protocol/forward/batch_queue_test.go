@@ -292,3 +292,11 @@ func TestLostBatchIsSentAgainWithItsVerdicts(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectorOverBudgetReturnsToDatagramsIfItsStreamFails(t *testing.T) {
+	h := newHolderOverBudget(t, parttest.New(t, 9))
+	h.receive(300, 0)
+	batches := h.run(1400*time.Millisecond, func(batch sentBatch, _ *message.Ack) bool { return !batch.isStreamed })
+	require.True(t, slices.ContainsFunc(batches, func(batch sentBatch) bool { return batch.isStreamed && len(batch.Ages) == 300 }))
+	require.GreaterOrEqual(t, countTransfers(slices.DeleteFunc(batches, func(batch sentBatch) bool { return batch.isStreamed })), 300)
+}
