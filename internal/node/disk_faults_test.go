@@ -68,9 +68,9 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		}
 		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, OutcomesHash: chain.ComputeHash(nil), Height: 1}, nil, nil)
 		require.NoError(t, dataStore.History.Append(chain.ExecutedBlock{Block: block}))
+		time.Sleep(time.Minute) // The new segment's maintenance ends. A wait for its mutex would freeze the simulated clock.
 		accumulator := ancestry.New(ancestry.MaxSpanLength, ancestry.Head{Height: 1, BlockID: block.ID})
 		require.NoError(t, dataStore.History.SetAccumulator(accumulator))
-		time.Sleep(time.Minute) // The new segment's maintenance ends.
 
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
