@@ -61,3 +61,8 @@ A new network on the same machines then ran with `GODEBUG=cpu.avx512f=off`. Thes
 
 In the first heavy load a fifth of the validators fell 3 to 8 s behind, and stolen time rose from 7% to 19% at the 80th percentile. The later runs at a higher rate had neither. So the
 likely cause is still the first touch of the guests' memory, now by the page cache. That was not proven. In the pause, the takeover took 700 ms, and the successor was then demoted for its first large block.
+
+## Third round
+
+**Question.** Three changes were inferred from the second round's traces, and neither the simulator nor one machine reproduces their cases: the deadlines after a takeover, duplicate chunks on
+saturated machines, and restarts that pass stragglers. Do they work? And does 30,000/s hold three times for 20 s from a cold start, with release 3 on the same machines?
