@@ -72,6 +72,7 @@ The p99 in ms of the seconds with and without a snapshot, at 30,000,000 accounts
 | 2, 1, 30,000 | 12 MiB/s | | | It did not end within its 150 s |
 | 2, 1, 20,000 | 12 MiB/s | 195 | 183 | The core was 81% busy, with a snapshot every 300 blocks |
 | 3, 8, 30,000 | 12 MiB/s | 1,863 | 461 | A test suite took the same cores. The median seconds had 266 and 270, and the first of two snapshots stayed under 400 |
+| 3, 8, 30,000 | 12 MiB/s | 153 | 152 | The same after that suite had ended, on a later build. Its audit passed |
 
 A snapshot costs about a second of CPU in all, so it stays unnoticed only while the core has some room. No run used a real disk.
 
