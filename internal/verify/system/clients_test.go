@@ -53,7 +53,7 @@ func (c *clients) connectNode(target *nodeProcess) *client.Client {
 	return client.New(target.getAPIURL()).WithHTTPClient(c.httpClient).WithoutChainChecks()
 }
 
-func (w *world) startClients() *clients {
+func (w *world) startClients() {
 	self := w.clientMachine.Start(machine.Command{Arguments: []string{getBinaryPath(w.clientMachine, defaultRelease), clientProgram}})
 	dialer, running := self.GetEnvironment().Transport, w.listRunningNodes()
 	c := &clients{httpClient: httpclient.NewWithDialer(&http.Transport{IdleConnTimeout: 5 * time.Second}, dialer), disturbedAt: time.Now()}
@@ -84,7 +84,6 @@ func (w *world) startClients() *clients {
 			}
 		}
 	})
-	return c
 }
 
 func listEndpoints(nodes []*nodeProcess) (endpoints []client.Endpoint) {

@@ -230,7 +230,7 @@ func (w *world) boot(target *computer) {
 func (w *world) run(runEpisodes func(*world)) {
 	w.createNetwork()
 	if w.ctx.Err() == nil {
-		w.clients = w.startClients()
+		w.startClients()
 		w.workers.Go(w.monitorNodes)
 		w.workers.Go(w.followChain)
 		w.sleep(drawDuration(w.random, 15*time.Second))
