@@ -40,11 +40,13 @@ func TestEachCheckCanFail(t *testing.T) {
 			w.readAccount(random, target)
 		},
 		"last-copy": func(w *world, _ *rand.Rand) {
+			paths, _ := filepath.Glob(filepath.Join(w.directory, "store*", "blocks", "0000000000000001-*"))
 			for _, directory := range w.listNodeDirectories() {
-				paths, _ := filepath.Glob(filepath.Join(directory.getDataPath(), "history", "0000000000000001.*"))
-				for _, path := range paths {
-					w.requireSuccess(os.Remove(path))
-				}
+				segments, _ := filepath.Glob(filepath.Join(directory.getDataPath(), "history", "0000000000000001.*"))
+				paths = append(paths, segments...)
+			}
+			for _, path := range paths {
+				w.requireSuccess(os.Remove(path))
 			}
 			w.checkLastCopies()
 		},
