@@ -20,6 +20,8 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [racing-proposers](racing-proposers.md) | Rival blocks at every height |
 | | [early-and-staggered-rounds](early-and-staggered-rounds.md), [their proof](early-and-staggered-rounds-proof.md) | Fewer and earlier queries, and shorter blocks |
 | | [failure-detector](failure-detector.md), [role-placement](role-placement.md), [degraded-links](degraded-links.md) | When a proposer is replaced, who gets a role, and who is routed around |
+| | [batches-and-windows](batches-and-windows.md) | Whole batches at the proposer; limits from time; overload |
+| | [rolling-restarts](rolling-restarts.md), [remaining-stalls](remaining-stalls.md) | Restarts that pass stragglers; the stalls that stay, and why |
 | | [relay-by-machine](relay-by-machine.md) | Chunks, machine IDs, load and the trace of hops |
 | | [signature-verdicts](signature-verdicts.md) | Dividing the signatures, against carrying coordinates |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
@@ -35,7 +37,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [nonce-window](nonce-window.md) | Guaranteed and borrowed gaps, in place of expiry |
 | | [rule-versions](rule-versions.md) | Results in the header, speculative execution, snapshot commitments and activation |
 | | [stored-outcomes](stored-outcomes.md) | Proving and correcting the results that release 1 stored |
-| | [shared-keys](shared-keys.md), [ledger-execution](ledger-execution.md), [reserved-heap](reserved-heap.md) | The memory and the time of a large state |
+| | [paged-state](paged-state.md), [shared-keys](shared-keys.md), [ledger-execution](ledger-execution.md), [reserved-heap](reserved-heap.md) | The memory and the time of a large state |
 | | [history-tiering](history-tiering.md), [block-written-twice](block-written-twice.md) | Object stores, the index and statements; the writes of one block |
 | | [storage](storage.md) | The log, the history index and recovery |
 | | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
@@ -50,6 +52,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [small-machines](small-machines.md) | The proposer's and the relay's load on one core |
 | | [commit-cost](commit-cost.md) | The log's writes, wake-ups, memory and peers' downloads on a shared core |
 | | [small-network-runs](small-network-runs.md) | 600 validators on 150 machines, from 5,000 to 150,000 transfers/s |
+| | [earlier-performance](earlier-performance.md) | The figures before large blocks |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
 | | [host-identity](host-identity.md) | Telling processes, directories, releases and hosts apart; secrets; full disks |

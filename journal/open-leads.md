@@ -6,3 +6,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
 - Seen without a test: `restart --resync --force` of a diverged archive node also quarantines the blocks that the two branches share.
+- Seen in the [system test](system-test.md): a killed `churn` can leave a node in the state `creating`, without data. `status` omits it and `drain` refuses it, until an `add` with its release takes it over.
+- Seen there once: a transient read error on a history stub quarantines the stub. The blocks stay in the store, but nobody has checked that they are listed again.
+- Seen in one of twelve seeds: `TestFailureOfTheProposerAndAllBackupsKeepsP3` exceeded 2 s at `a20bf76d`.

@@ -66,3 +66,28 @@ likely cause is still the first touch of the guests' memory, now by the page cac
 
 **Question.** Three changes were inferred from the second round's traces, and neither the simulator nor one machine reproduces their cases: the deadlines after a takeover, duplicate chunks on
 saturated machines, and restarts that pass stragglers. Do they work? And does 30,000/s hold three times for 20 s from a cold start, with release 3 on the same machines?
+
+New machines with IFMA ran `7030be9f`. Some lacked AVX-VNNI, so not all were Zen 5. Each row is one audited run, in this order. All passed P1 and P2, and P3 unless the slowest is bold.
+
+| Run | Latency | Median machine busy |
+| --- | --- | --- |
+| 30,000/s for 20 s, as the first load | 270/576/1,299 | 48% |
+| The same twice more | 264/873/1,710 and 292/570/1,058 | 48% |
+| 5,000/s | 170/324/782 | 39% |
+| 50,000/s for 15 s | 1,129/**2,929**/**7,277**, with 39,100/s accepted and no demotion | 75%, and 98% at the 95th percentile |
+| 30,000/s, the proposer's machine paused | 385/**2,202**/**3,483**, with one demotion | |
+| Its validators killed | 345/**1,475**/**2,147** | |
+| 5,000/s, two minutes later | 225/582/1,071 | |
+| Release 3 right after that, not audited: 5,000/s for 4, 12 and 12 s | 413/764/958, 470/805/1,415 and 391/712/1,066 | |
+| Release 3 at 30,000/s | Carries 8,200/s | |
+
+Both builds were much slower at the end than in the earlier rounds, so the machines had probably slowed. I did not time a rolling restart.
+
+**The takeover is still too slow.** The successor is no longer demoted. But it built its first block 800 ms after the last one, and its second, of 9,442 transfers, took 377 ms to leave its machine. Later ones
+of 8,000 to 12,000 took 65 to 218 ms. So one core that verifies, builds and sends a backlog sets the pace, and the backlog drains in 3 s. Untried: a ramp of the block size after a takeover, and a backup that holds
+the batches before it needs them.
+
+## Four validators a core on one machine
+
+`scripts/measure_dense.py` on 32 idle Zen 3 cores, 8 s for each rate, alternately with release 3, all audited. [Performance](../docs/performance.md#four-validators-a-core) has this build's figures, of `0d1e8d2c`: 55,000/s passed three times, and
+65,000/s missed three times. Release 3 had a p99 of 982, 642 and 423 ms at 20,000/s, and of 2,167, 2,941 and 3,725 ms at 25,000/s. So the gain is at least 2.2 times.

@@ -29,7 +29,7 @@ Process = subprocess.Popen[bytes]
 # Node URLs are on the loopback interface, so no proxy applies.
 URL_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # The limit of each gauge in /v1/status; see docs/architecture.md.
-CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 8192, "pooled_transfers": 32768}
+CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 16384, "pooled_transfers": 32768}
 # The disk limit of a node that is not an archive.
 DISK_LIMIT_BYTES = 1 << 30
 LATENCY_LIMIT_MS = 2000

@@ -129,7 +129,7 @@ class Schedule:
     async def disturb_stalled_nodes(self) -> None:
         """Fills one node's pool, and restarts another, while no side has a quorum."""
         full_node, restarted_node = self.random.sample(list(self.clients.nodes), 2)
-        await self.clients.overfill_node(self.clients.nodes[full_node], 8)
+        await self.clients.overfill_node(self.clients.nodes[full_node], 16)
         await self.stop_nodes("restart during the stall", "kill", "start", [restarted_node], 0)
         await asyncio.sleep(1.5)
 
