@@ -67,6 +67,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, th
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
 | | [system-test](system-test.md) | Nodes, agents, commands and clients in one process, under seeded faults |
 | | [operator-structure](operator-structure.md) | Observe, plan, apply; typed causes; one way to a disk |
+| | [check-of-the-batched-path](check-of-the-batched-path.md) | An outside check of batches, verdicts, paged snapshots and history stores |
 | | [random-data-loss](random-data-loss.md) | Random backups, recoveries and disk faults, checked against a tree of all blocks |
 | | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md), [one-machine-runs](one-machine-runs.md) | Every run on real processes, failures included |

@@ -206,15 +206,10 @@ func TestCopyOfAWholeNetworkResumes(t *testing.T) {
 }
 
 // requireRefutedBlock requires the verdict behind chain_replaced from n0, as soon as its chain has reached height.
-// A fork that stalls below height must refute the earlier chain's block at its own head.
 func (c *Cluster) requireRefutedBlock(t *testing.T, height uint64, blockID chain.Hash) {
 	c.checker.continuesAfterViolation = true
 	for deadline := c.now + 30*time.Second; c.now < deadline && c.nodes[0].engine.GetState().Height < height; {
 		c.runFor(time.Millisecond)
-	}
-	if head := c.nodes[0].engine.GetState().Height; head < height {
-		require.NotZero(t, head, c.describeState())
-		height, blockID = head, c.checker.accepted[head-1].ID
 	}
 	require.Equal(t, ancestry.Fork, c.nodes[0].engine.GetState().Ancestry.CheckAncestry(height, blockID), c.describeState())
 }
@@ -223,7 +218,7 @@ func (c *Cluster) requireRefutedBlock(t *testing.T, height uint64, blockID chain
 func (c *Cluster) requireReportedFork(t *testing.T) {
 	require.NoError(t, c.checker.violation)
 	answered := c.checker.accepted[len(c.checker.accepted)-1]
-	c.requireRefutedBlock(t, answered.Height, answered.ID)
+	c.requireRefutedOrStalledFork(t, answered.Height)
 	require.ErrorContains(t, c.checker.violation, "P5: ")
 	c.checker.violation = nil
 }
