@@ -16,6 +16,8 @@ which were mostly 60 to 95% busy, so the runs say little about speed. **None had
 The script still assumed 8,192 pending transfers for a node, and the limit had doubled. That failed `check_caps` in both runs. In the first it also filled no pool, which failed
 `check_full_pool_refuses` and the self-test of `check_errors`. `check_latency` failed there after all nodes were killed, when the client itself sent about 2.1 s late.
 
+A third run had the corrected limit, verdicts and `--proposers 3 --seed 9103`, and passed 40 of 42. Three of 72,798 timed transfers were late, at up to 2,493 ms, with a send lag of at most 26 ms, and `check_caps` missed its falsified record.
+
 ## Other cases
 
 | Case | Result |
