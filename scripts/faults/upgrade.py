@@ -4,6 +4,7 @@
 It needs Go, and a binary built from this checkout."""
 
 import hashlib
+import json
 import os
 import pathlib
 import random
@@ -113,7 +114,11 @@ class Upgrade:
         for words in ("up",), ("recover", "--yes", "--force"), ("fault", "wipe", "--all"), ("down", "--delete"):
             self.expect_refusal(f"the old {words[0]} refuses", "format version 2", *words)
         for config_path in self.network.output_directory.glob("*/nodes/*/node.json"):
-            self.expect_refusal(f"the old node refuses {config_path.parent.name}", "format version 2", "node", "--config", config_path)
+            # An old binary stops at the unknown key, but it must also refuse the data itself.
+            old_config_path = config_path.with_name("old-node.json")
+            old_config_path.write_text(json.dumps({key: value for key, value in json.loads(config_path.read_text()).items() if key != "machine"}))
+            self.expect_refusal(f"the old node refuses {config_path.parent.name}", "format version 2", "node", "--config", old_config_path)
+            old_config_path.unlink()
         self.report["files_changed_by_old_binary"] = sorted({str(path) for path, _ in hashes.items() ^ self.hash_data_files().items()})
         self.checks["the old binary changes no data file"] = not self.report["files_changed_by_old_binary"]
         self.use_binary(self.new_binary)
