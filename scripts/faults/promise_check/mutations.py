@@ -142,7 +142,7 @@ def delete_refusals(evidence: Evidence) -> None:
 
 
 def exceed_pool_cap(evidence: Evidence) -> None:
-    find_exchange(evidence, "status").documents[0]["pending_transfers"] = 8193
+    find_exchange(evidence, "status").documents[0]["pending_transfers"] = 16385
 
 
 def return_before_voting(evidence: Evidence) -> None:
