@@ -158,6 +158,7 @@ type Status struct {
 	Collectors []string `json:"collectors,omitempty"`
 
 	Demotions        []Demotion        `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
+	Verify           string            `json:"verify,omitempty" doc:"The node's mode of signature checks: budgeted or all."`
 	ReliesOnVerdicts bool              `json:"relies_on_verdicts,omitempty" doc:"Whether the rate exceeds the signature budget, so that the node leaves signatures to its peers' verdicts."`
 	Forgeries        []Forgery         `json:"forgeries,omitempty" doc:"Up to 16 invalid signatures on which three machines had issued verdicts, which is outside the fault model. Oldest first."`
 	InvalidProposals []InvalidProposal `json:"invalid_proposals,omitempty" doc:"The last invalid block of each of up to 16 proposers, oldest first. Unlike demotions, these do not expire."`

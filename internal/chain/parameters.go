@@ -26,7 +26,7 @@ const (
 	CountedEvidence Evidence = "counted"
 )
 
-// Verification says whether a validator may rely on verdicts.
+// Verification says whether a validator may rely on verdicts. No rule of the chain reads it, so validators may differ.
 type Verification string
 
 const (
@@ -37,6 +37,14 @@ const (
 	// rates that leave CPU to spare. See journal/signature-verdicts.md.
 	VerifyAll Verification = "all"
 )
+
+// Validate returns an error unless v is empty or a known mode.
+func (v Verification) Validate() error {
+	if v != "" && v != VerifyBudgeted && v != VerifyAll {
+		return fmt.Errorf("verify %q must be %q or %q", v, VerifyBudgeted, VerifyAll)
+	}
+	return nil
+}
 
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
@@ -69,7 +77,7 @@ type Parameters struct {
 	ShortTerms bool `json:"short_terms,omitempty"`
 	// BlockTransfers caps the transfers of one block. It is absent from the genesis files of releases 1 to 3. See Upgrade.
 	BlockTransfers int `json:"max_block_transfers,omitempty"`
-	// Verify is absent from the genesis files of releases 1 to 3, which keep VerifyAll. See Upgrade.
+	// Verify applies to each validator that sets no mode of its own. It is absent from the genesis files of releases 1 to 3. See Upgrade.
 	Verify Verification `json:"verify,omitempty"`
 	// SignatureBudget is the most signatures a second for which each validator verifies whole blocks.
 	SignatureBudget int `json:"signature_budget,omitempty"`

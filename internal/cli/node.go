@@ -145,6 +145,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.APIAddress, "api-address", "", "`host:port` for the HTTP API")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` that peers and clients are told (default: that of the addresses)")
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
+	flags.StringVar((*string)(&config.Verify), "verify", "", "`mode` of signature checks: budgeted or all (default: that of the genesis)")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
 	flags.StringArrayVar(&config.HistoryStores, "history-stores", nil, "file:// or s3:// `URL` to which an archive node tiers its history; repeat it for each store")
 	flags.BoolVar(&config.DurableStore, "durable-store", false, "let one history store alone hold a block, instead of two")

@@ -23,18 +23,20 @@ nodes that join meanwhile get the release too.`,
 		Example: `  snownet restart n3
   snownet restart --all --to-release v2
   snownet restart --release v2 --to-release default
-  snownet restart --all --retention 2GiB`,
+  snownet restart --all --retention 2GiB
+  snownet restart --all --verify budgeted`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
 	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 10% of the network)")
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
+	flags.StringVar((*string)(&options.Verify), "verify", "", "with --all, the `mode` of signature checks from now on: budgeted or all")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
 	completeStores := addHistoryStoreFlags(command, &options.HistoryStores)
 	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
-		if err := cmp.Or(refuseZeroFlags(command, "to-release", "batch", "retention"), completeStores()); err != nil {
+		if err := cmp.Or(refuseZeroFlags(command, "to-release", "batch", "retention", "verify"), completeStores()); err != nil {
 			return err
 		}
 		var err error

@@ -45,7 +45,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ReadWallClock: time.Now}
-	config.Authority = n.newAuthority()
+	config.Authority, config.Verify = n.newAuthority(), n.config.Verify
 	config.IsDiskUnverified = n.storage.Log.IsUnverified()
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header

@@ -75,7 +75,7 @@ func (n *Node) GetStatus() client.Status {
 }
 
 func (n *Node) addVerdictStatus(status *client.Status, report *engine.Status) {
-	status.ReliesOnVerdicts = report.IsOverBudget
+	status.Verify, status.ReliesOnVerdicts = string(report.Verify), report.IsOverBudget
 	for _, forgery := range report.Forgeries {
 		status.Forgeries = append(status.Forgeries, client.Forgery{
 			Height: forgery.Height, BlockID: forgery.BlockID.String(), Index: forgery.Index, TransferID: forgery.Payment.FormatID(n.config.GenesisHash),

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -121,7 +122,7 @@ func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (
 			Consensus: string(parameters.Consensus), Evidence: string(parameters.Evidence), SampleSize: parameters.SampleSize, Theta: parameters.Theta,
 			Epsilon: parameters.Epsilon, QueryRate: parameters.QueryRate, Proposers: parameters.Proposers, Depth: parameters.Depth,
 			SnapshotInterval: parameters.SnapshotInterval, EvictionTimeoutMs: parameters.EvictionTimeoutMs,
-			Verify: string(parameters.Verify), SignatureBudget: parameters.SignatureBudget,
+			Verify: string(cmp.Or(s.verify, parameters.Verify)), SignatureBudget: parameters.SignatureBudget,
 		},
 		Endpoints: []client.Endpoint{}, AcceptedHeight: state.AcceptedHeight,
 	}

@@ -23,6 +23,8 @@ import (
 type Config struct {
 	// Name is the node's name.
 	Name string
+	// Verify, unless it is empty, replaces the mode of the genesis.
+	Verify chain.Verification
 	// Genesis, Accounts and Verifier may be nil if Server.SetGenesis supplies them later.
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
@@ -55,6 +57,8 @@ type Server struct {
 	accounts          chain.Accounts
 	verifier          *signature.Verifier
 
+	verify chain.Verification
+
 	publishMutex sync.Mutex
 	state        atomic.Pointer[publishedState]
 	waiters      *waiterTable
@@ -78,7 +82,7 @@ type publishedState struct {
 func NewServer(config Config) *Server {
 	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
-		name: config.Name, backend: config.Backend, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
+		name: config.Name, verify: config.Verify, backend: config.Backend, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),

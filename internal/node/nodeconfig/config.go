@@ -66,6 +66,9 @@ type Config struct {
 	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
 
+	// Verify, unless it is empty, replaces the mode of the genesis.
+	Verify chain.Verification `json:"verify,omitempty"`
+
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
 	Archive        bool  `json:"archive,omitempty"`
 	RetentionBytes int64 `json:"retention_bytes,omitempty"`
@@ -110,7 +113,7 @@ func (c Config) Validate() error {
 		_, _, err := net.SplitHostPort(address)
 		return err == nil
 	}
-	violations = append(violations, chain.Validator{ID: 1, Name: c.Name, Site: c.Site}.Validate())
+	violations = append(violations, chain.Validator{ID: 1, Name: c.Name, Site: c.Site}.Validate(), c.Verify.Validate())
 	require(len(c.Release) <= chain.MaxNameLength, "release %q must have at most %d bytes", c.Release, chain.MaxNameLength)
 	require(c.DataDirectory != "", "data_directory is required")
 	require(c.GenesisDirectory != "", "genesis_directory is required")

@@ -142,15 +142,15 @@ func (e *Executor) RestartNodes(ctx context.Context, start host.ActionRequest, r
 	return restarted, err
 }
 
-// SetRetention does nothing if retentionBytes is 0.
-func (e *Executor) SetRetention(ctx context.Context, names []string, retentionBytes int64) error {
+// ConfigureNodes changes the configuration for the next starts of the named nodes.
+func (e *Executor) ConfigureNodes(ctx context.Context, names []string, change host.ConfigChange) error {
 	current, err := e.ReadState()
-	if err != nil || retentionBytes == 0 {
+	if err != nil || change.IsEmpty() {
 		return err
 	}
 	group, namesByHost := e.GroupByHost(current, collections.Map(current.FindEntries(names), func(entry *spec.NodeEntry) inventory.Node { return entry.Node }))
 	_, failures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
-		return host.SetRetentionTask.Call(ctx, target, host.RetentionRequest{Names: namesByHost[address], RetentionBytes: retentionBytes})
+		return host.ConfigureTask.Call(ctx, target, host.ConfigureRequest{Names: namesByHost[address], ConfigChange: change})
 	})
 	return plan.JoinHostFailures(failures)
 }

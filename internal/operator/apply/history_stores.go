@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
@@ -33,17 +30,4 @@ func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.S
 		return err
 	}
 	return e.PublishSettings(ctx, addresses)
-}
-
-// SetHistoryStores sets the history stores for the next starts of the named nodes, unless stores has none.
-func (e *Executor) SetHistoryStores(ctx context.Context, names []string, stores history.StoreConfig) error {
-	current, err := e.ReadState()
-	if err != nil || len(stores.URLs) == 0 {
-		return err
-	}
-	group, namesByHost := e.GroupByHost(current, collections.Map(current.FindEntries(names), func(entry *spec.NodeEntry) inventory.Node { return entry.Node }))
-	_, failures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
-		return host.SetRetentionTask.Call(ctx, target, host.RetentionRequest{Names: namesByHost[address], HistoryStores: stores})
-	})
-	return plan.JoinHostFailures(failures)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
@@ -14,24 +15,27 @@ import (
 
 // RecordRecovery stores record in this directory and, for other directories, on the hosts.
 func (e *Executor) RecordRecovery(ctx context.Context, record spec.RecoveryRecord) error {
-	var addresses []string
-	err := e.UpdateState(ctx, func(current *spec.State) error {
-		current.Settings.MergeRecovery(record)
-		addresses = e.GroupAllHosts(current).Addresses
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return e.PublishSettings(ctx, addresses)
+	return e.changeSettings(ctx, func(settings *spec.Settings) { settings.MergeRecovery(record) })
 }
 
 // SetDefaultRetention sets the retention of the nodes that any directory adds from now on.
 func (e *Executor) SetDefaultRetention(ctx context.Context, retentionBytes int64) error {
+	return e.changeSettings(ctx, func(settings *spec.Settings) {
+		settings.RetentionBytes, settings.RetentionSetAtUnixMs = retentionBytes, max(time.Now().UnixMilli(), settings.RetentionSetAtUnixMs+1)
+	})
+}
+
+// SetDefaultVerification sets the mode of the nodes that any directory adds from now on.
+func (e *Executor) SetDefaultVerification(ctx context.Context, mode chain.Verification) error {
+	return e.changeSettings(ctx, func(settings *spec.Settings) {
+		settings.Verify, settings.VerifySetAtUnixMs = mode, max(time.Now().UnixMilli(), settings.VerifySetAtUnixMs+1)
+	})
+}
+
+func (e *Executor) changeSettings(ctx context.Context, change func(*spec.Settings)) error {
 	var addresses []string
 	err := e.UpdateState(ctx, func(current *spec.State) error {
-		current.Settings.RetentionBytes = retentionBytes
-		current.Settings.RetentionSetAtUnixMs = max(time.Now().UnixMilli(), current.Settings.RetentionSetAtUnixMs+1)
+		change(&current.Settings)
 		addresses = e.GroupAllHosts(current).Addresses
 		return nil
 	})

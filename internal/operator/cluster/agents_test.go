@@ -65,7 +65,7 @@ func (a *testAgent) serve(t testing.TB) {
 	t.Helper()
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.SetRetentionTask, host.RecordStopTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask}
+	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.ConfigureTask, host.RecordStopTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask}
 	for _, task := range a.extraTasks {
 		if !slices.ContainsFunc(server.Tasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {
 			server.Tasks = append(server.Tasks, task)

@@ -111,7 +111,7 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 			return host.NodeSpec{Name: entry.Name, Site: entry.Site, Release: entry.FirstRelease, Archive: entry.Archive, GenesisID: entry.GenesisID}
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
-			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores,
+			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores, Verify: current.Settings.Verify,
 			RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
 			EmulatedRoundTripMs: current.Settings.BuildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
 		})

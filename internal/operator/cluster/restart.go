@@ -55,6 +55,11 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	} else if options.HistoryStores.IsDurable && len(options.HistoryStores.URLs) == 0 {
 		return nil, plan.NewOptionError("--durable-store needs --history-store")
 	}
+	if err := options.Verify.Validate(); err != nil {
+		return nil, plan.OptionError{Cause: err}
+	} else if options.Verify != "" && (!options.Selector.IsNetworkWide() || options.Selector.Release != "") {
+		return nil, plan.NewOptionError("--verify needs --all, since a validator that verifies every signature slows the others whenever it has a role")
+	}
 	ctx, endCommand, err := network.BeginCommand(ctx)
 	if err != nil {
 		return nil, err
@@ -94,7 +99,7 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	return restarted, r.checkCompletion(ctx)
 }
 
-// announceSettings makes the nodes that are added from now on get the rollout's release and retention.
+// announceSettings makes the nodes that are added from now on get the rollout's release and settings.
 func (r *rollout) announceSettings(ctx context.Context) error {
 	if r.IncludesJoiners {
 		err := r.network.UpdateCommand(ctx, func(table *reservation.Table, self *reservation.Command) error {
@@ -105,6 +110,11 @@ func (r *rollout) announceSettings(ctx context.Context) error {
 			return nil
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if r.Verify != "" {
+		if err := r.network.SetDefaultVerification(ctx, r.Verify); err != nil {
 			return err
 		}
 	}
@@ -200,7 +210,7 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 }
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted []string, err error) {
-	if err := errors.Join(r.network.SetRetention(ctx, batch, r.RetentionBytes), r.network.SetHistoryStores(ctx, batch, r.HistoryStores)); err != nil {
+	if err := r.network.ConfigureNodes(ctx, batch, host.ConfigChange{Verify: r.Verify, RetentionBytes: r.RetentionBytes, HistoryStores: r.HistoryStores}); err != nil {
 		return nil, err
 	}
 	resync, err := r.planResync(ctx, batch)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -69,6 +70,9 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 			return nil, err
 		}
 	}
+	if err := switchVerification(ctx, network, options.Parameters.Verify, statuses); err != nil {
+		return nil, err
+	}
 	starter := nodeStarter{network: network, release: options.ToRelease, creationFailures: creationFailures}
 	for _, advice := range observe.DescribeSilentHosts(observe.BuildReport(statuses)) {
 		network.ReportProgress("%s", advice)
@@ -110,6 +114,32 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", observe.NewNodeFailure("serve", failed))
 	}
 	return observe.BuildReport(statuses), err
+}
+
+// switchVerification gives mode to the nodes of a stopped network, unless mode is empty or has always been theirs.
+func switchVerification(ctx context.Context, network *apply.Executor, mode chain.Verification, statuses []inventory.NodeStatus) error {
+	current, stateErr := network.ReadState()
+	genesis, err := network.GetGenesis()
+	if err := errors.Join(stateErr, err); err != nil || mode == "" || current.Settings.Verify == "" && mode == genesis.Parameters.Verify {
+		return err
+	}
+	if err := mode.Validate(); err != nil {
+		return plan.OptionError{Cause: err}
+	}
+	managed := collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.IsPresent() && !status.Unmanaged })
+	if previous := cmp.Or(current.Settings.Verify, genesis.Parameters.Verify); previous != mode {
+		if slices.ContainsFunc(managed, func(status inventory.NodeStatus) bool { return status.PID != 0 }) {
+			return plan.NewOptionError("the network runs with --verify %s: run 'snownet restart --all --verify %s', or 'snownet down' first", previous, mode)
+		}
+		if err := network.SetDefaultVerification(ctx, mode); err != nil {
+			return err
+		}
+	}
+	err = network.ConfigureNodes(ctx, inventory.ListNames(managed), host.ConfigChange{Verify: mode})
+	if err != nil {
+		network.ReportProgress("some nodes keep their mode until 'snownet restart --all --verify %s' reaches them: %v", mode, err)
+	}
+	return context.Cause(ctx)
 }
 
 // stopOtherReleases stops the nodes that run another release than release, and returns all statuses afterwards.

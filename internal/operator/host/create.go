@@ -87,7 +87,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 		return nil, err
 	}
 	config := nodeconfig.Config{
-		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash,
+		Name: spec.Name, Site: spec.Site, GenesisHash: genesisHash, Verify: request.Verify,
 		HistoryStores: request.HistoryStores.URLs, DurableStore: request.HistoryStores.IsDurable,
 		RetentionBytes: request.RetentionBytes, ReceiveIntervalMs: request.ReceiveIntervalMs,
 		EmulatedRoundTripMs: request.EmulatedRoundTripMs[spec.Site],

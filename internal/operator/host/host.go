@@ -100,6 +100,7 @@ type CreateRequest struct {
 	Settings json.RawMessage `json:"settings"`
 	// AdvertiseHost is the name by which the caller reaches the host. Options.AdvertiseHost overrides it.
 	AdvertiseHost     string              `json:"advertise_host,omitempty"`
+	Verify            chain.Verification  `json:"verify,omitempty"`
 	RetentionBytes    int64               `json:"retention_bytes,omitempty"`
 	HistoryStores     history.StoreConfig `json:"history_stores,omitzero"`
 	ReceiveIntervalMs float64             `json:"receive_interval_ms,omitempty"`

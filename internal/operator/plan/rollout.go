@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/protocol/peers"
@@ -42,6 +43,8 @@ type RestartOptions struct {
 	RetentionBytes int64
 	// HistoryStores, if it has any, replaces those of the network.
 	HistoryStores history.StoreConfig
+	// Verify, if set, replaces the network's mode of signature checks.
+	Verify chain.Verification
 	// BatchSize is the number of nodes that are down at once. The default is 10% of the network.
 	BatchSize int
 	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
@@ -89,7 +92,7 @@ func (o RestartOptions) ClassifyNode(status inventory.NodeStatus) Applicability 
 }
 
 func (o RestartOptions) needsRestart(status inventory.NodeStatus) bool {
-	return o.Release != status.Release || o.Resync || o.RetentionBytes != 0 || len(o.HistoryStores.URLs) > 0 || status.PID == 0 && status.Reserved == ""
+	return o.Release != status.Release || o.Resync || o.RetentionBytes != 0 || len(o.HistoryStores.URLs) > 0 || o.Verify != "" || status.PID == 0 && status.Reserved == ""
 }
 
 // IsPending reports whether the rollout has yet to restart the node, or to see it leave.

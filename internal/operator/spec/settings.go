@@ -62,6 +62,9 @@ func (s *Settings) MergeChanges(other Settings) {
 	if other.RetentionSetAtUnixMs > s.RetentionSetAtUnixMs {
 		s.RetentionBytes, s.RetentionSetAtUnixMs = other.RetentionBytes, other.RetentionSetAtUnixMs
 	}
+	if other.VerifySetAtUnixMs > s.VerifySetAtUnixMs {
+		s.Verify, s.VerifySetAtUnixMs = other.Verify, other.VerifySetAtUnixMs
+	}
 	if other.HistoryStoresSetAtUnixMs > s.HistoryStoresSetAtUnixMs {
 		s.HistoryStores, s.HistoryStoresSetAtUnixMs = other.HistoryStores, other.HistoryStoresSetAtUnixMs
 	}
@@ -113,6 +116,9 @@ type Settings struct {
 	ArchiveCount      int                 `json:"archive_count"`
 	FirstRelease      string              `json:"first_release"`
 	NextNodeIndex     int                 `json:"next_node_index"`
+	// Verify, unless it is empty, replaces the mode of the genesis. VerifySetAtUnixMs orders its changes.
+	Verify            chain.Verification `json:"verify,omitempty"`
+	VerifySetAtUnixMs int64              `json:"verify_set_at_unix_ms,omitempty"`
 	// HistoryStoresSetAtUnixMs orders the changes of HistoryStores.
 	HistoryStoresSetAtUnixMs int64 `json:"history_stores_set_at_unix_ms,omitempty"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.

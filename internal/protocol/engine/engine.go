@@ -47,6 +47,8 @@ type Config struct {
 	IsDiskUnverified bool
 	// Authority issues and counts this process's verdicts. If it is nil, the node verifies every signature.
 	Authority *verdict.Authority
+	// Verify, unless it is empty, replaces the mode of the genesis.
+	Verify chain.Verification
 	// Timing defaults to step.DefaultTiming.
 	Timing step.Timing
 }
@@ -77,8 +79,10 @@ type Engine struct {
 
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
+	parameters := config.Genesis.Parameters
+	parameters.Verify = cmp.Or(config.Verify, parameters.Verify)
 	e := &Engine{step: &step.Context{
-		Genesis: config.Genesis, Parameters: &config.Genesis.Parameters, Timing: cmp.Or(config.Timing, step.DefaultTiming()),
+		Genesis: config.Genesis, Parameters: &parameters, Timing: cmp.Or(config.Timing, step.DefaultTiming()),
 		Self: config.Self, Random: config.Random,
 		ReadWallClock: config.ReadWallClock, Process: config.Random.Uint64()>>1 | 1,
 	}}

@@ -73,6 +73,7 @@ type Status struct {
 	// Forgeries are the invalid signatures that had enough verdicts. IsOverBudget says that the node relies on verdicts.
 	Forgeries    []verification.Forgery
 	IsOverBudget bool
+	Verify       chain.Verification
 	// Bottleneck names the stage that limits an overloaded network, or is empty.
 	Bottleneck string
 
@@ -122,7 +123,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		PendingTransfers: e.forwarder.CountPending(), PooledTransfers: e.forwarder.CountPooled(),
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
-	status.Forgeries, status.IsOverBudget = e.verifier.ListForgeries(), e.verifier.IsOverBudget()
+	status.Forgeries, status.IsOverBudget, status.Verify = e.verifier.ListForgeries(), e.verifier.IsOverBudget(), e.step.Parameters.Verify
 	status.Voting = status.Member && e.gates.CanVote() && !isHalted
 	if len(roles.Proposers) > 0 {
 		status.Proposer = e.peers.GetRoster().GetMember(roles.Proposers[0]).Name

@@ -32,7 +32,7 @@ type server struct {
 // ReceiveRequest takes a peer's request, whose accounts the caller has checked.
 func (v *Verifier) ReceiveRequest(from chain.ValidatorID, request *message.VerdictRequest) {
 	s := &v.server
-	if v.authority == nil || request.Build != v.build || len(s.waiting.Transfers) >= maxWaitingTransfers {
+	if v.issuer == nil || request.Build != v.build || len(s.waiting.Transfers) >= maxWaitingTransfers {
 		v.step.SendPacket(from, message.KindVerdictReply, message.VerdictReply{Stamp: request.Stamp}.AppendEncoded)
 		return
 	}
@@ -53,7 +53,7 @@ func (v *Verifier) startRequests() {
 	for ; partCount < len(s.waiting.Parts) && transferCount < minJobTransfers; partCount++ {
 		transferCount += s.waiting.Parts[partCount].Count
 	}
-	s.job = &verdict.Job{Authority: v.authority, Transfers: s.waiting.Transfers[:transferCount], Parts: s.waiting.Parts[:partCount]}
+	s.job = &verdict.Job{Authority: v.issuer, Transfers: s.waiting.Transfers[:transferCount], Parts: s.waiting.Parts[:partCount]}
 	s.waiting.Transfers, s.waiting.Parts = s.waiting.Transfers[transferCount:], s.waiting.Parts[partCount:]
 	s.requesters, s.waitingRequesters = s.waitingRequesters[:partCount], s.waitingRequesters[partCount:]
 	v.step.Output.Jobs = append(v.step.Output.Jobs, s.job)

@@ -30,9 +30,9 @@ type Verifier struct {
 	step  *step.Context
 	chain *consensus.Chain
 	peers *peers.View
-	// authority is nil if the node verifies every signature.
-	authority *verdict.Authority
-	build     uint64
+	// authority is nil if the node verifies every signature. It then still answers its peers' requests with issuer.
+	authority, issuer *verdict.Authority
+	build             uint64
 
 	// blockRate follows the transfers of blocks, batchRate those of this node's batches, and plainRate those that
 	// reach it as the proposer without any verdict.
@@ -43,12 +43,16 @@ type Verifier struct {
 	forgeries                       forgeryLog
 }
 
-// New returns a Verifier. Without an authority, or under chain.VerifyAll, it uses and issues no verdicts.
+// New returns a Verifier. Without an authority, or under chain.VerifyAll, it neither gathers nor counts verdicts.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, authority *verdict.Authority) *Verifier {
-	v := &Verifier{step: context, chain: blocks, peers: view, gatherer: newGatherer()}
-	if authority != nil && context.Parameters.Verify == chain.VerifyBudgeted {
-		v.authority, v.build = authority, authority.Key.GetBuild()
+	v := &Verifier{step: context, chain: blocks, peers: view, issuer: authority, gatherer: newGatherer()}
+	if authority != nil {
+		// In either mode, since the previous or the next process of this build may have the other one.
+		v.build = authority.Key.GetBuild()
 		blocks.SetBuild(v.build)
+	}
+	if context.Parameters.Verify == chain.VerifyBudgeted {
+		v.authority = authority
 	}
 	return v
 }

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/step"
@@ -168,6 +169,25 @@ func TestVerifyAllUsesNoVerdicts(t *testing.T) {
 	require.Nil(t, f.Gather(buildTransfers(peakCount)))
 	f.holdCoveredBlock(buildTransfers(peakCount))
 	require.Equal(t, peakCount, f.runJobs()[0].VerifiedCount)
+}
+
+// Peers that already have the other mode need verdicts, and the next process of this build may have it too.
+func TestVerifyAllAnswersRequestsAndLogsItsRejections(t *testing.T) {
+	f, transfers := newFixture(t, 0), buildTransfers(5)
+	f.Parameters.Verify, f.Chain = chain.VerifyAll, consensus.New(f.Context, f.Chain.GetState())
+	own := f.getAuthority(selfID)
+	f.Verifier = verification.New(f.Context, f.Chain, f.Peers, own)
+	f.ReceiveRequest(2, &message.VerdictRequest{Build: own.Key.GetBuild(), Transfers: transfers})
+	f.runJobs()
+	_, bodies := f.PopPackets(message.KindVerdictReply)
+	require.Equal(t, own.Issue(transfers), message.ReadVerdictReply(bodies[0]).Verdict)
+
+	parent := f.AttachBlock(f.BuildBlock(f.Chain.GetRoot(), chain.Header{}))
+	owned := f.BuildBlock(parent, chain.Header{Flags: chain.FlagOwned}, transfers...)
+	f.Chain.HoldBlock(owned, false)
+	f.Chain.ConfirmVerified(owned.ID, false)
+	f.Chain.Advance(f.Validator)
+	require.True(t, slices.ContainsFunc(f.SyncLog().Records, func(record chain.Record) bool { return record.Kind == chain.RejectionRecord }))
 }
 
 func TestSkippedTransferOfAnUnknownAccountVoidsTheVerdicts(t *testing.T) {

@@ -172,6 +172,24 @@ func checkStoredNetwork(t *testing.T, release uint8) {
 	}
 }
 
+func TestUpgradedNetworkSwitchesItsVerificationBothWays(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	expectMode := func(names, mode string) {
+		n.waitForStatus(names, "verify "+mode, func(status client.Status) bool { return status.Voting && status.Verify == mode })
+	}
+	rows := n.extractStoredNetwork(3)
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next --verify budgeted")
+	n.runCommand("add")
+	expectMode(storedNodeNames+" n4", "budgeted")
+	n.startCommand("up --verify all").expectExit(2, "restart --all --verify all")
+	n.startCommand("restart n0 --verify all").expectExit(2, "--verify needs --all")
+	n.runCommand("restart --all --verify all")
+	expectMode(storedNodeNames+" n4", "all")
+	n.expectStoredNetworkWhole(rows)
+}
+
 // Only n0 has the oldest blocks, and every node lost those above them before the upgrade.
 func TestBlocksBelowAGapAreAdoptedFromADrainedNodeAndBackedUp(t *testing.T) {
 	t.Parallel()

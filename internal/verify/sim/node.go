@@ -30,6 +30,8 @@ type node struct {
 
 	sickness sickness
 	release  *release
+	// verifyMode, unless it is empty, replaces the mode of the genesis.
+	verifyMode chain.Verification
 	// buildNumber distinguishes the binaries of one release.
 	buildNumber         uint8
 	hasRunFaultyRelease bool
@@ -107,7 +109,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config := engine.Config{
 		Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified,
-		Authority: n.newAuthority(), Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
+		Authority: n.newAuthority(), Verify: n.verifyMode, Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
 	}
 	n.process = process{
 		engine:    engine.New(config, state),

@@ -42,6 +42,25 @@ func (c *Cluster) measureVerifiedShare(duration time.Duration, excluded ...*node
 	return share
 }
 
+func TestModeSwitchesBothWaysWhileTwoMachinesAcceptForgeries(t *testing.T) {
+	runStoryAboveTheBudget(t, 2, 18, func(t *testing.T, c *Cluster) {
+		for _, n := range c.nodes[:2] {
+			n.switchRelease(faultyHardware)
+		}
+		c.repeat(forgeryInterval, c.sendForgery)
+		for _, mode := range []chain.Verification{chain.VerifyAll, chain.VerifyBudgeted} {
+			for _, n := range c.nodes[2:] {
+				n.verifyMode = mode
+				n.switchRelease(n.release)
+				c.runFor(400 * time.Millisecond)
+			}
+			c.runFor(3 * time.Second)
+			share := c.measureVerifiedShare(time.Second, c.nodes[:2]...)
+			require.Equal(t, mode == chain.VerifyAll, share == 1, "with mode %s, a node verifies a share of %g", mode, share)
+		}
+	})
+}
+
 func TestEachBuildDividesItsSignaturesDuringARollout(t *testing.T) {
 	runStoryAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
 		const maxShare = 0.4

@@ -4,28 +4,41 @@ import (
 	"cmp"
 	"context"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/history"
 )
 
-// RetentionRequest is the argument of SetRetentionTask.
-type RetentionRequest struct {
-	Names          []string            `json:"names"`
+// ConfigChange is a change of a node's configuration. A zero field changes nothing.
+type ConfigChange struct {
+	Verify         chain.Verification  `json:"verify,omitempty"`
 	RetentionBytes int64               `json:"retention_bytes"`
 	HistoryStores  history.StoreConfig `json:"history_stores,omitzero"`
 }
 
-// SetRetentionTask sets the retention and the history stores for the next starts of the named nodes. A zero field changes nothing.
-var SetRetentionTask = Task[RetentionRequest, struct{}]{Name: "set-retention", Run: setRetention}
+// IsEmpty reports whether c changes nothing.
+func (c ConfigChange) IsEmpty() bool {
+	return c.Verify == "" && c.RetentionBytes == 0 && len(c.HistoryStores.URLs) == 0
+}
 
-func setRetention(ctx context.Context, local *Local, request RetentionRequest) (struct{}, error) {
+// ConfigureRequest is the argument of ConfigureTask.
+type ConfigureRequest struct {
+	Names []string `json:"names"`
+	ConfigChange
+}
+
+// ConfigureTask changes the configuration for the next starts of the named nodes.
+var ConfigureTask = Task[ConfigureRequest, struct{}]{Name: "configure", Run: configureNodes}
+
+func configureNodes(ctx context.Context, local *Local, request ConfigureRequest) (struct{}, error) {
 	for _, name := range request.Names {
 		err := local.runNodeLocked(ctx, name, func(current *record) error {
 			config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
 			if err != nil {
 				return err
 			}
+			config.Verify = cmp.Or(request.Verify, config.Verify)
 			config.RetentionBytes = cmp.Or(request.RetentionBytes, config.RetentionBytes)
 			if stores := request.HistoryStores; len(stores.URLs) > 0 {
 				config.HistoryStores, config.DurableStore = stores.URLs, stores.IsDurable
