@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/preload"
+	"rowena.example/snownet/internal/operator/profiling"
 	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/operator/spec"
 )
@@ -28,7 +29,7 @@ import (
 var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(), backup.ListTasks(),
 	[]host.AnyTask{observe.ReadHeadTask, observe.ReadHeaderTask, observe.ReadHistoryHeadTask, observe.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask, ledgerclient.UnfinishedReplaysTask},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, observe.VerifyHistoryTask},
-	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask},
+	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask, profiling.Task},
 	[]host.AnyTask{host.MigrateTask, host.ConfigureTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask})
 
 func newAgentCommand(app *application) *cobra.Command {

@@ -27,6 +27,7 @@ var commandGroups = []struct {
 		newUpCommand,
 		newStatusCommand,
 		newLogsCommand,
+		newProfileCommand,
 		newDownCommand,
 		newVersionCommand,
 	}},

@@ -39,6 +39,8 @@ type metricSet struct {
 	transfers         [chain.NonceExpired + 1]prometheus.Counter
 	rejectedAnswers   prometheus.Counter
 	lastConflictLoser atomic.Pointer[chain.Payment]
+
+	verificationSeconds, writtenBytes prometheus.Counter
 }
 
 func newMetricSet(getStatus func() client.Status) *metricSet {
@@ -58,6 +60,8 @@ func newMetricSet(getStatus func() client.Status) *metricSet {
 		rejectedAnswers:  factory.NewCounter(prometheus.CounterOpts{Name: "rejected_answers_total", Help: "Transfers that were pending at this node and were rejected."}),
 		diskFreeBytes:    factory.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the data directory's file system."}),
 	}
+	m.verificationSeconds = factory.NewCounter(prometheus.CounterOpts{Name: "verification_cpu_seconds_total", Help: "CPU time that checked the signatures and verdicts of peers."})
+	m.writtenBytes = factory.NewCounter(prometheus.CounterOpts{Name: "written_bytes_total", Help: "Bytes written to the data directory."})
 	transfers := factory.NewCounterVec(prometheus.CounterOpts{Name: "executed_transfers_total", Help: "Transfers of accepted blocks, by outcome."}, []string{"outcome"})
 	for outcome, label := range outcomeLabels {
 		m.transfers[outcome] = transfers.WithLabelValues(label)

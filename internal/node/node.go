@@ -137,6 +137,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	firstCheckDone := make(chan struct{})
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
+	n.files = vfs.CountWrites(n.files, func(size int) { n.metrics.writtenBytes.Add(float64(size)) })
 	n.server = api.NewServer(api.Config{Name: config.Name, Verify: config.Verify, Backend: n, FindValidatorName: n.findValidatorName, ListBlockTraces: n.listBlockTraces, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{bootClock: n.bootClock, dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	n.health.invalidProposals.load(n.stateFiles, config)
@@ -191,6 +192,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.server.Serve(workContext, listener) })
 	group.Go(func() error { return n.runValidator(workContext) })
 	group.Go(func() error { return n.enforceShutdownTimeout(workContext) })
+	group.Go(func() error { return n.serveDiagnostics(workContext) })
 	if n.config.PprofAddress != "" {
 		group.Go(func() error { return servePprof(workContext, n.config.PprofAddress) })
 	}

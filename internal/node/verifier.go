@@ -8,6 +8,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/platform/diagnostics"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -28,7 +29,7 @@ func (w *verifier) run(ctx context.Context) error {
 		if waiting.Push(w.queue.takeAll()...); waiting.Len() == 0 {
 			waiting.Push(w.queue.waitForItems(ctx)...)
 		} else if job := waiting.Pop(); job.Block == nil || job.Block.Height > w.published.getHead().Height {
-			job.Run(&w.checker)
+			w.runner.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(&w.checker) }).Seconds())
 			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
 		}
 	}

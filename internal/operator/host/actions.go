@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/diagnostics"
 	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -220,6 +221,7 @@ func (l *Local) buildEnvironment() []string {
 	threadCount := min(coreCount, max(2, 2*coreCount/max(1, len(entries))))
 	return []string{
 		"GOMAXPROCS=" + cmp.Or(l.Environment.GetVariable("GOMAXPROCS"), strconv.Itoa(threadCount)),
+		diagnostics.EnabledVariable + "=1",
 		fmt.Sprint(nodeconfig.MemoryShareVariable, "=", memory.GetTotalBytes()/uint64(max(1, len(entries)))),
 	}
 }
