@@ -180,7 +180,10 @@ func decodeText[T ~string](target *T) decoder {
 }
 
 func decodeBool(target *bool) decoder {
-	return decodeScalar(target, "true or false", func(text string) (bool, bool) { return text == "true", text == "true" || text == "false" })
+	return decodeScalar(target, "true or false", func(text string) (bool, bool) {
+		isTrue := slices.Contains([]string{"true", "True", "TRUE"}, text)
+		return isTrue, isTrue || slices.Contains([]string{"false", "False", "FALSE"}, text)
+	})
 }
 
 // decodeInteger accepts an integer of at least minimum. Underscores may group its digits.

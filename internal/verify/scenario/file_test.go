@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/plan"
@@ -181,4 +183,14 @@ func FuzzDecodeScenario(f *testing.F) {
 			t.Fatalf("accepted a network of %d nodes", scenario.Network.NodeCount)
 		}
 	})
+}
+
+func TestBooleansHaveEachSpellingOfYAML(t *testing.T) {
+	for text, expected := range map[string]bool{"true": true, "True": true, "TRUE": true, "false": false, "False": false, "FALSE": false} {
+		scenario, err := decodeScenario([]byte("load: {duration: 1s}\nconformance: "+text), ".", Overrides{})
+		require.NoError(t, err)
+		require.Equal(t, expected, !scenario.SkipsConformance, text)
+	}
+	_, err := decodeScenario([]byte("load: {duration: 1s}\nconformance: fALSE"), ".", Overrides{})
+	require.ErrorContains(t, err, "expected true or false")
 }
