@@ -90,7 +90,8 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 	if !w.canBackfill() {
 		return nil
 	}
-	return errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.isArchive()))
+	err := errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.isArchive()))
+	return errors.Join(err, w.history.BackfillFromQuarantine(func() bool { return ctx.Err() == nil && w.canBackfill() }))
 }
 
 func (n *Node) canBackfill() bool {

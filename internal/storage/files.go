@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"syscall"
 
 	"rowena.example/snownet/internal/platform/vfs"
@@ -61,17 +62,23 @@ func ReadAroundErrors(file vfs.File) (data []byte, isComplete bool, err error) {
 	return data, isComplete, nil
 }
 
-// MoveFile is vfs.RenameDurably. Between file systems, it copies the readable pages and then removes oldPath.
+// UnreadableSuffix ends the name of a file that MoveFile could not copy whole.
+const UnreadableSuffix = ".unreadable"
+
+// MoveFile is vfs.RenameDurably. Between file systems, it copies the readable pages. It removes oldPath only if those were
+// all, since a read error may be transient. Otherwise the file stays in its directory, under newPath's name and UnreadableSuffix.
 func MoveFile(files vfs.FileSystem, oldPath, newPath string) error {
 	if err := vfs.RenameDurably(files, oldPath, newPath); !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
-	data, _, err := ReadFileAroundErrors(files, oldPath)
+	data, isComplete, err := ReadFileAroundErrors(files, oldPath)
 	if err != nil {
 		return err
 	}
 	if err := vfs.WriteAtomically(files, newPath, data); err != nil {
 		return err
+	} else if !isComplete {
+		return vfs.RenameDurably(files, oldPath, filepath.Join(filepath.Dir(oldPath), filepath.Base(newPath)+UnreadableSuffix))
 	}
 	return vfs.RemoveDurably(files, oldPath)
 }

@@ -52,6 +52,9 @@ type History struct {
 	// unsynced holds the backfilled heights that no Sync has covered. It changes under writeMutex.
 	unsynced atomic.Pointer[[]interval.Range]
 
+	// quarantinedFiles is what BackfillFromQuarantine keeps between its calls, by path.
+	quarantinedFiles map[string]*quarantinedFile
+
 	appendedBytes atomic.Int64
 	// version1Height is the greatest height at which a version-1 block has been stored, and confirmed
 	// holds the ranges of ConfirmOutcomes.
@@ -328,12 +331,20 @@ func (h *History) Append(block chain.ExecutedBlock) error {
 // acceptedID, which the caller has proven, and each further one must be the parent of the one before. The outcomes
 // are taken on trust. It syncs the blocks, since the log cannot replay them.
 func (h *History) BackfillFrom(acceptedID chain.Hash, blocks []chain.ExecutedBlock) error {
-	known := ancestorIDs{}
 	for _, block := range blocks {
 		if block.ID != acceptedID {
 			return fmt.Errorf("%w: got block %s at height %d, expected %s", storage.ErrForked, block.ID, block.Height, acceptedID)
 		}
-		acceptedID, known[block.Height], known[block.Height-1] = block.Parent, block.ID, block.Parent
+		acceptedID = block.Parent
+	}
+	return h.storeAncestors(blocks)
+}
+
+// storeAncestors durably stores blocks, which are proven and descend.
+func (h *History) storeAncestors(blocks []chain.ExecutedBlock) error {
+	known := ancestorIDs{}
+	for _, block := range blocks {
+		known[block.Height], known[block.Height-1] = block.ID, block.Parent
 	}
 	if err := h.proveWith(known); err != nil {
 		return err

@@ -2,85 +2,183 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
 )
 
+// quarantineRetryInterval separates two reads of a quarantined file for the same gaps.
+const quarantineRetryInterval = 30 * time.Second
+
+// quarantinedFile is a segment or a stub in quarantine. It may hold the last copy of a block: a read error can be
+// transient, and the history of an abandoned branch begins with blocks of the accepted one.
+type quarantinedFile struct {
+	path string
+	// name has only the fields of parseSegmentName.
+	name *segment
+	// heights contains those of the file's blocks.
+	heights interval.Range
+	// The last read was at readAt, for the heights in readGaps.
+	readGaps []interval.Range
+	readAt   time.Time
+}
+
+// listQuarantined returns the files in the quarantine, and those that stayed on the history's own file system, highest first.
+func (h *History) listQuarantined() (found []*quarantinedFile, err error) {
+	for _, directory := range []string{h.quarantine.GetPath(), h.directory} {
+		entries, err := h.files.ListFiles(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			_, name, _ := strings.Cut(strings.TrimSuffix(entry.Name, storage.UnreadableSuffix), "-")
+			if parsed := parseSegmentName(h.directory, name); parsed != nil {
+				found = append(found, &quarantinedFile{path: filepath.Join(directory, entry.Name), name: parsed, heights: parsed.getMaxRange()})
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *quarantinedFile) int { return cmp.Compare(b.name.startHeight, a.name.startHeight) })
+	return found, nil
+}
+
 // RestoreQuarantined fills the gaps up to maxHeight from history files in quarantine, where release 1 moves
 // each file that has a version-2 block. It takes only blocks whose ID a snapshot or a stored descendant proves.
 func (h *History) RestoreQuarantined(maxHeight uint64) error {
-	type segmentFile struct {
-		path        string
-		startHeight uint64
+	sources, err := h.listQuarantined()
+	for _, source := range sources {
+		// A file with damagedSuffix has been salvaged, and may have outcomes that were corrected since.
+		if err == nil && source.name.getSuffix() != damagedSuffix {
+			err = h.restoreFile(source, interval.Subtract([]interval.Range{{First: 1, Last: maxHeight}}, h.ListRanges()))
+		}
 	}
-	entries, err := h.files.ListFiles(h.quarantine.GetPath())
+	return err
+}
+
+// BackfillFromQuarantine fills ListBackfillRanges with the proven blocks of quarantined files, while canContinue
+// returns true. It changes none of those files. Only one call may run at a time.
+func (h *History) BackfillFromQuarantine(canContinue func() bool) error {
+	gaps := h.ListBackfillRanges()
+	if len(gaps) == 0 || h.GetAccumulator() == nil {
+		h.quarantinedFiles = nil
+		return nil
+	}
+	sources, err := h.listQuarantined()
+	previous := h.quarantinedFiles
+	h.quarantinedFiles = map[string]*quarantinedFile{}
+	for _, listed := range sources {
+		source := cmp.Or(previous[listed.path], listed)
+		h.quarantinedFiles[source.path] = source
+		// The child of the file's last block can prove it.
+		missing := interval.Intersect(interval.Merge(gaps), []interval.Range{{First: source.heights.First, Last: source.heights.Last + 1}})
+		isRepeated := slices.Equal(missing, source.readGaps) && time.Since(source.readAt) < quarantineRetryInterval
+		if len(missing) > 0 && !isRepeated && canContinue() {
+			source.readGaps, source.readAt = missing, time.Now()
+			err = errors.Join(err, h.restoreFile(source, missing))
+			gaps = h.ListBackfillRanges()
+		}
+	}
+	return err
+}
+
+// restoreFile stores the proven blocks of source within gaps.
+func (h *History) restoreFile(source *quarantinedFile, gaps []interval.Range) error {
+	if source.name.getSuffix() == stubSuffix {
+		return h.restoreStub(source, gaps)
+	}
+	data, isComplete, err := storage.ReadFileAroundErrors(h.files, source.path)
 	if err != nil {
 		return err
 	}
-	var sources []segmentFile
-	for _, entry := range entries {
-		_, name, _ := strings.Cut(entry.Name, "-")
-		// A file with damagedSuffix has been salvaged, and may have outcomes that were corrected since.
-		if parsed := parseSegmentName(h.directory, name); parsed != nil && parsed.getSuffix() != damagedSuffix {
-			sources = append(sources, segmentFile{filepath.Join(h.quarantine.GetPath(), entry.Name), parsed.startHeight})
+	var missing []chain.ExecutedBlock
+	heights := interval.Range{First: source.name.startHeight, Last: source.name.startHeight}
+	for parsed := range frame.FindValid(data, frame.Position{FileNumber: source.name.startHeight, Offset: 0}) {
+		if parsed.Kind != frame.Data {
+			continue
 		}
-	}
-	slices.SortStableFunc(sources, func(a, b segmentFile) int { return cmp.Compare(b.startHeight, a.startHeight) })
-	for _, source := range sources {
-		data, _, err := storage.ReadFileAroundErrors(h.files, source.path)
-		if err != nil {
-			return err
-		}
-		var missing []chain.ExecutedBlock
-		for parsed := range frame.FindValid(data, frame.Position{FileNumber: source.startHeight, Offset: 0}) {
-			if parsed.Kind != frame.Data {
-				continue
-			}
-			reader := wire.NewReader(parsed.Payload)
-			if block := readExecuted(&reader); reader.Finish() == nil && block.Height <= maxHeight && !h.HoldsHeight(block.Height) {
+		reader := wire.NewReader(parsed.Payload)
+		if block := readExecuted(&reader); reader.Finish() == nil {
+			heights = interval.Range{First: min(heights.First, block.Height), Last: max(heights.Last, block.Height)}
+			if interval.Contains(gaps, block.Height) {
 				missing = append(missing, block)
 			}
 		}
-		if err := h.restoreBlocks(h.selectAncestors(missing)); err != nil {
-			return err
-		}
 	}
-	return nil
+	if isComplete {
+		source.heights = heights
+	}
+	return h.restoreBlocks(h.selectAncestors(missing))
 }
 
-// selectAncestors returns, in descending order, the candidates that a snapshot or a stored block descends from.
+// restoreStub writes a stub for the proven headers of source within gaps. Those may be the only record of
+// their object, since no listing proves one that ends on an abandoned branch.
+func (h *History) restoreStub(source *quarantinedFile, gaps []interval.Range) error {
+	generation, stub := h.GetGeneration(), &segment{directory: h.directory, startHeight: source.name.startHeight, direction: ascending}
+	stub.suffix.Store(stubSuffix)
+	stub.file = &segmentHandle{files: h.files, getPath: func() string { return source.path }}
+	size, err := stub.file.GetSize()
+	if err == nil {
+		err = stub.loadSealed(size)
+	}
+	var headers []chain.Header
+	if err == nil {
+		headers, err = stub.readStubHeaders()
+	}
+	if storage.IsDamage(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	source.heights = stub.getRange()
+	unlisted := interval.Subtract([]interval.Range{source.heights}, mergeRanges(*h.stubs.Load(), (*segment).getRange))
+	for _, heights := range interval.Intersect(gaps, unlisted) {
+		first, end := stub.getOrdinal(heights.First), stub.getOrdinal(heights.Last)+1
+		for ; end > first; end-- {
+			if id, err := stub.readID(end - 1); err == nil && id == h.FindAncestorID(stub.getHeight(end-1)) {
+				break
+			}
+		}
+		if end > first {
+			err = errors.Join(err, h.addStub(generation, stub.object.BlockObject, stub.object.size, headers[first:end], stub.object.bounds[first:end+1]))
+		}
+	}
+	return errors.Join(err, h.ProveWithheld())
+}
+
+// selectAncestors returns, in descending order, the candidates that the head descends from. Before SetAccumulator,
+// a snapshot or any stored block takes the head's role.
 func (h *History) selectAncestors(candidates []chain.ExecutedBlock) (ancestors []chain.ExecutedBlock) {
 	isAncestor := map[chain.Hash]bool{}
 	for _, manifest := range h.snapshots.List() {
-		isAncestor[manifest.BlockID] = true
+		isAncestor[manifest.BlockID] = h.GetAccumulator() == nil
 	}
 	slices.SortFunc(candidates, func(a, b chain.ExecutedBlock) int { return cmp.Compare(b.Height, a.Height) })
 	for _, block := range candidates {
-		if child, _, err := h.ReadHeader(block.Height + 1); isAncestor[block.ID] || err == nil && child.Parent == block.ID {
+		child, _, err := h.ReadHeader(block.Height + 1)
+		if isAncestor[block.ID] || err == nil && child.Parent == block.ID || h.FindAncestorID(block.Height) == block.ID {
 			ancestors, isAncestor[block.Parent] = append(ancestors, block), true
 		}
 	}
 	return ancestors
 }
 
-// restoreBlocks durably stores blocks, which descend.
+// restoreBlocks durably stores blocks, which are proven and descend.
 func (h *History) restoreBlocks(blocks []chain.ExecutedBlock) error {
-	if err := h.withdrawConfirmations(blocks); err != nil {
+	if len(blocks) == 0 {
+		return nil
+	} else if err := h.withdrawConfirmations(blocks); err != nil {
 		return err
 	}
-	for _, block := range blocks {
-		if err := h.storeBlock(block, descending, maxUnsealedSegments/2); err != nil {
-			return err
-		}
-	}
-	return h.Sync()
+	return h.storeAncestors(blocks)
 }
 
 // QuarantineFrom moves each segment that holds a block at or above height to quarantine, the newest first.

@@ -81,6 +81,39 @@ func (h *History) writeStub(object BlockObject, size int64, headers []chain.Head
 	return stub, err
 }
 
+// addStub writes and lists a stub for headers that were proven in generation. It does nothing in a later one, or
+// if another stub has any of their heights.
+func (h *History) addStub(generation uint32, object BlockObject, size int64, headers []chain.Header, bounds []uint32) error {
+	h.maintenanceMutex.Lock()
+	defer h.maintenanceMutex.Unlock()
+	heights := []interval.Range{{First: headers[0].Height, Last: headers[len(headers)-1].Height}}
+	if h.GetGeneration() != generation || len(interval.Intersect(heights, mergeRanges(*h.stubs.Load(), (*segment).getRange))) > 0 {
+		return nil
+	}
+	stub, err := h.writeStub(object, size, headers, bounds)
+	if err == nil {
+		h.writeMutex.Lock()
+		defer h.writeMutex.Unlock()
+		h.addSegment(stub)
+	}
+	return err
+}
+
+// readStubHeaders returns all headers of a stub.
+func (s *segment) readStubHeaders() ([]chain.Header, error) {
+	headers := make([]chain.Header, len(s.offsets)-1)
+	for ordinal := range headers {
+		payload, err := s.appendPayload(nil, ordinal)
+		if err == nil {
+			headers[ordinal], _, err = decodePayloadHeader(payload)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return headers, s.verifyStubFrames()
+}
+
 // verifyStubFrames is verifyLinks for a stub, with one read.
 func (s *segment) verifyStubFrames() error {
 	_, length := s.getExtent()
@@ -111,7 +144,7 @@ func (h *History) truncateStub(stub *segment, lastHeight uint64) error {
 	return h.replaceSegment(stub, truncated)
 }
 
-// quarantineStub unlists a damaged stub. UpdateStores then writes it again from its object.
+// quarantineStub unlists a damaged stub. UpdateStores then writes it again from its object, or BackfillFromQuarantine from the file.
 func (h *History) quarantineStub(stub *segment) error {
 	if err := h.quarantine.MoveFiles(stub.damage.Load(), stub.getPath()); err != nil {
 		return err

@@ -359,7 +359,7 @@ func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64) error 
 			return nil
 		}
 		for _, heights := range missing {
-			if err := r.addStub(named, blocks, heights); err != nil {
+			if err := r.addObjectStub(named, blocks, heights); err != nil {
 				return err
 			}
 		}
@@ -368,25 +368,14 @@ func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64) error 
 	return nil
 }
 
-// addStub lists a stub for heights of object, whose proven contents are blocks.
-func (r *tieringRound) addStub(object BlockObject, blocks []objectBlock, heights interval.Range) error {
+// addObjectStub lists a stub for heights of object, whose proven contents are blocks.
+func (r *tieringRound) addObjectStub(object BlockObject, blocks []objectBlock, heights interval.Range) error {
 	headers, bounds := make([]chain.Header, len(blocks)), make([]uint32, len(blocks)+1)
 	for index, block := range slices.Backward(blocks) {
 		headers[index], bounds[index] = block.Header, bounds[index+1]+uint32(len(block.payload))
 	}
 	first, end := heights.First-object.Heights.First, heights.Last-object.Heights.First+1
-	r.maintenanceMutex.Lock()
-	defer r.maintenanceMutex.Unlock()
-	if r.GetGeneration() != r.tiering.generation {
-		return nil
-	}
-	stub, err := r.writeStub(object, int64(bounds[0]), headers[first:end], bounds[first:end+1])
-	if err == nil {
-		r.writeMutex.Lock()
-		defer r.writeMutex.Unlock()
-		r.addSegment(stub)
-	}
-	return err
+	return r.addStub(r.tiering.generation, object, int64(bounds[0]), headers[first:end], bounds[first:end+1])
 }
 
 // getLocalLimit returns the size of the newest segments, which stay on the disk. The cache takes the rest of the retention.

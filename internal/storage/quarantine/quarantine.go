@@ -86,7 +86,7 @@ func (q *Directory) MoveLog(directory string, damage *storage.DamageError) error
 	}
 	var paths []string
 	for _, entry := range slices.Backward(entries) { // identityFileName sorts after the segments' digits.
-		if entry.Name != storage.LabelFileName {
+		if entry.Name != storage.LabelFileName && filepath.Ext(entry.Name) != storage.UnreadableSuffix {
 			paths = append(paths, filepath.Join(directory, entry.Name))
 		}
 	}
