@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -98,6 +99,9 @@ func ExecuteInEnvironment(ctx context.Context, environment process.Environment, 
 	defer interrupt(nil)
 	if name := requested.Name(); name != "node" && name != "agent" { // A server outlives the reader of its log.
 		app.interrupt = interrupt
+	}
+	if requested.Name() != "node" { // A validator sets a limit of its own.
+		memory.LimitGarbage()
 	}
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

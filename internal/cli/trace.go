@@ -120,13 +120,13 @@ func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err
 	} else if err != nil {
 		return err
 	}
-	accounts, err := network.GetAccounts()
+	balances, err := network.GetOpeningBalances()
 	if err != nil {
 		return err
 	}
-	mapping.AccountCount = accounts.Count()
-	for index := range uint32(accounts.Count()) {
-		if accounts.GetOpeningBalance(index) == accounts.GetOpeningBalance(0) {
+	mapping.AccountCount = len(balances)
+	for _, balance := range balances {
+		if balance == balances[0] {
 			continue
 		}
 		if len(mapping.Names) == 0 {
@@ -134,7 +134,7 @@ func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err
 				"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
 		}
 		mapping.IsFunded = func(account uint32) bool {
-			return int(account) < accounts.Count() && accounts.GetOpeningBalance(account) > 0
+			return int(account) < len(balances) && balances[account] > 0
 		}
 		break
 	}

@@ -53,7 +53,7 @@ type generatedLoad struct {
 // those that were never used and have no funds, which are kept for new customers, unless the load
 // needs them.
 func selectLoadAccounts(leased accountset.Set, table ledgerclient.AccountTable, clientNonceFloor uint64) []uint32 {
-	accounts := slices.DeleteFunc(slices.Collect(leased.All()), func(account uint32) bool { return table.NextNonces[account] >= clientNonceFloor })
+	accounts := slices.DeleteFunc(slices.AppendSeq(make([]uint32, 0, leased.Count()), leased.All()), func(account uint32) bool { return table.NextNonces[account] >= clientNonceFloor })
 	active := slices.DeleteFunc(slices.Clone(accounts), func(account uint32) bool { return table.Balances[account]|table.NextNonces[account] == 0 })
 	if len(active) >= minAccountCount {
 		return active

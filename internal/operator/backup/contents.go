@@ -30,7 +30,7 @@ type contents struct {
 	manifest
 	bucket  *objectstore.Bucket
 	genesis *chain.Genesis
-	// state is that of the snapshot.
+	// state is that of the snapshot. It has no ledger after takeState.
 	state *execution.State
 	// ancestry is that of state, after applySpanRecords.
 	ancestry *ancestry.Accumulator
@@ -43,6 +43,13 @@ type idLists map[chain.Hash]ancestry.IDList
 func (l idLists) FindIDList(span ancestry.Span) ancestry.IDList { return l[span.Hash] }
 
 func (idLists) FindParentID(uint64, chain.Hash) (chain.Hash, bool) { return chain.Hash{}, false }
+
+// takeState returns the only reference to the snapshot's ledger.
+func (c *contents) takeState() *execution.State {
+	whole := c.state
+	c.state = &execution.State{Height: whole.Height, BlockID: whole.BlockID, Ancestry: whole.Ancestry}
+	return whole
+}
 
 func (c *contents) listAllMissingHeights() []interval.Range {
 	return c.listMissingHeights(interval.Range{First: 1, Last: c.Head.Height})

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -46,7 +47,7 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if err != nil {
 		return nil, err
 	}
-	builder := preload.NewBuilder(c.genesis, c.state.Clone())
+	builder := preload.NewBuilder(c.genesis, c.takeState())
 	if err := cmp.Or(c.visitTail(ctx, builder.ApplyBlock), builder.GetState().CheckNextRules()); err != nil {
 		return nil, fmt.Errorf("this binary cannot continue the chain, so restore it with a release that the network ran: %w", err)
 	}
@@ -62,6 +63,8 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if err := cluster.Create(ctx, network, options.Up); err != nil {
 		return nil, err
 	}
+	origin.Accounts = nil // Their file is written, and the nodes need the memory.
+	debug.FreeOSMemory()
 	for path, data := range files {
 		if err := statefile.Write(network.Environment.Files, path, data); err != nil {
 			return nil, err
@@ -70,6 +73,7 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if err := c.installChain(ctx, network, builder); err != nil {
 		return nil, err
 	}
+	debug.FreeOSMemory()
 	if _, err := cluster.Up(ctx, network, options.Up); err != nil {
 		return nil, err
 	}

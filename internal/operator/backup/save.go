@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/time/rate"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -81,6 +83,7 @@ func Save(ctx context.Context, network *apply.Executor, bucket *objectstore.Buck
 	} else if other != nil {
 		return nil, fmt.Errorf("it holds a backup of block %d (%s), which is no proven ancestor of this network's head, as after a restore or a recovery: pass another location", other.height, other.blockID)
 	}
+	debug.FreeOSMemory() // The accounts that follow are outside the heap, so they would start no collection.
 	if err := s.saveNetworkFiles(ctx, fileNames); err != nil {
 		return nil, err
 	}
@@ -115,7 +118,7 @@ func (s *saver) saveChain(ctx context.Context) (err error) {
 	if err := cmp.Or(s.saveIDLists(ctx), s.checkChain(ctx)); err != nil {
 		return err
 	}
-	s.Snapshot, err = s.bucket.Write(ctx, fmt.Sprintf("snapshots/%016d-", s.state.Height), s.state.Encode())
+	s.Snapshot, err = s.bucket.Write(ctx, fmt.Sprintf("snapshots/%016d-", s.state.Height), s.takeState().Encode())
 	return err
 }
 
@@ -263,22 +266,24 @@ func (s *saver) saveIDLists(ctx context.Context) (err error) {
 }
 
 func (s *saver) saveNetworkFiles(ctx context.Context, fileNames []string) error {
-	accounts, accountsErr := s.network.GetAccounts()
 	seed, seedErr := s.network.GetAccountSeed()
 	clientAccounts, err := s.network.GetClientAccounts()
-	if err := errors.Join(accountsErr, seedErr, err); err != nil {
+	if err := errors.Join(seedErr, err); err != nil {
 		return err
 	}
-	if err := (&spec.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err != nil {
+	err = s.network.Local.UseAccounts(ctx, s.genesis, func(accounts chain.Accounts) (err error) {
+		if err = (&spec.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err == nil {
+			s.Accounts, err = s.bucket.Write(ctx, "network/accounts-", accounts)
+		}
 		return err
-	}
+	})
 	writeFile := func(name string, data []byte) (key string) {
 		if err == nil {
 			key, err = s.bucket.Write(ctx, "network/"+name+"-", data)
 		}
 		return key
 	}
-	s.Genesis, s.Accounts, s.AccountSeed = writeFile("genesis", s.genesis.Bytes()), writeFile("accounts", accounts), writeFile("account-seed", seed[:])
+	s.Genesis, s.AccountSeed = writeFile("genesis", s.genesis.Bytes()), writeFile("account-seed", seed[:])
 	s.ClientAccounts, s.Files = clientAccounts, map[string]string{}
 	for _, name := range fileNames {
 		if data, readErr := os.ReadFile(filepath.Join(s.network.GetDirectory(), name)); readErr == nil {

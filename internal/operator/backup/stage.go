@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
@@ -15,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -75,10 +77,12 @@ func readPart(input io.Reader) ([]byte, error) {
 	if err := binary.Read(input, binary.BigEndian, &length); err != nil {
 		return nil, err
 	}
-	// The buffer grows beyond a segment's size only as data arrives.
-	part := bytes.NewBuffer(make([]byte, 0, min(max(length, 0), 2*maxSegmentBytes)+bytes.MinRead))
-	_, err := io.CopyN(part, input, length)
-	return part.Bytes(), err
+	if length < 0 || length > snapshot.MaxBytes {
+		return nil, fmt.Errorf("a part of the chain has %d bytes, expected at most %d", length, int64(snapshot.MaxBytes))
+	}
+	part := make([]byte, length)
+	_, err := io.ReadFull(input, part)
+	return part, err
 }
 
 // receiveChain stores what sendChain sends, which has checked the ancestry of each segment.

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/spec"
-	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -24,10 +22,10 @@ import (
 
 // storeExecutedChain stores heights, and a snapshot at the last one. The chain's block at fork.Height has the time and the epoch of fork.
 func storeExecutedChain(t *testing.T, network *apply.Executor, dataDirectory string, heights interval.Range, fork chain.Header) {
-	genesis, genesisErr := network.GetGenesis()
-	accounts, err := network.GetAccounts()
-	require.NoError(t, errors.Join(genesisErr, err))
-	state := execution.NewState(genesis, accounts)
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	state, err := network.NewGenesisState(t.Context(), genesis)
+	require.NoError(t, err)
 	require.NoError(t, store.Use(dataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
 		for state.Height < heights.Last {
 			header, changes := chain.Header{Proposer: 1}, []chain.RosterChange(nil)

@@ -179,7 +179,7 @@ func TestAttachTakesOver(t *testing.T) {
 	if nodes, err := successor.ListNodes(); err != nil || !slices.Equal(nodes, expected) {
 		t.Fatalf("nodes %+v and error %v, expected %+v", nodes, err, expected)
 	}
-	_, err = successor.GetAccounts()
+	_, err = successor.GetOpeningBalances()
 	require.NoError(t, err)
 	names, err = Add(t.Context(), successor, AddOptions{})
 	requireNames(t, names, err, "n4")

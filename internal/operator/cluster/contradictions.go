@@ -72,12 +72,12 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 		require(options.Release == release, "release", options.Release, release)
 	}
 	if options.Balance != nil || options.Balances != nil {
-		accounts, err := network.GetAccounts()
+		balances, err := network.GetOpeningBalances()
 		if err != nil {
 			return err
 		}
-		for index := range uint32(accounts.Count()) {
-			if given, actual := options.getOpeningBalance(index), accounts.GetOpeningBalance(index); given != actual {
+		for index, actual := range balances {
+			if given := options.getOpeningBalance(uint32(index)); given != actual {
 				require(false, fmt.Sprintf("account %d's opening balance", index), given, actual)
 				break
 			}

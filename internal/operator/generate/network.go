@@ -30,19 +30,22 @@ func CreateNetwork(ctx context.Context, network *apply.Executor, upOptions clust
 	}
 	seed, seedErr := network.GetAccountSeed()
 	genesis, genesisErr := network.GetGenesis()
-	accounts, accountsErr := network.GetAccounts()
 	clientAccounts, err := network.GetClientAccounts()
-	if err := errors.Join(seedErr, genesisErr, accountsErr, err); err != nil {
+	if err := errors.Join(seedErr, genesisErr, err); err != nil {
 		return nil, err
 	}
 	if options.excludedAccounts = clientAccounts.Union(options.CustomerAccounts); options.excludedAccounts.Count() >= genesis.AccountCount {
 		return nil, fmt.Errorf("all %d accounts are client accounts or named customers', which generated transfers never use; create the network with more --accounts", genesis.AccountCount)
 	}
-	return preload.FillNetwork(ctx, network, func(ctx context.Context, sourceHost host.Host, sourceName string) (preload.Staged, error) {
+	return preload.FillNetwork(ctx, network, func(ctx context.Context, sourceHost host.Host, sourceName string) (staged preload.Staged, err error) {
 		network.ReportProgress("generating the chain on the host of %s", sourceName)
-		transfers, closeStream := openTransferStream(ctx, genesis, keys.NewSigner(seed, genesis.Hash).WithPublicKeys(accounts), options)
-		defer closeStream()
-		return stageTask.Call(ctx, sourceHost, stageRequest{sourceName, options}, transfers)
+		err = network.Local.UseAccounts(ctx, genesis, func(accounts chain.Accounts) (err error) {
+			transfers, closeStream := openTransferStream(ctx, genesis, keys.NewSigner(seed, genesis.Hash).WithPublicKeys(accounts), options)
+			defer closeStream()
+			staged, err = stageTask.Call(ctx, sourceHost, stageRequest{sourceName, options}, transfers)
+			return err
+		})
+		return staged, err
 	}, nil)
 }
 
@@ -69,10 +72,8 @@ func stageChain(ctx context.Context, local *host.Local, request stageRequest, tr
 		neededBytes = min(neededBytes, request.Options.TransferCount*history.TieredBytesPerTransfer+cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes)+maxExcessBytes)
 	}
 	return preload.Stage(ctx, local, request.SourceName, neededBytes, func(staged *store.Store, genesis *chain.Genesis) error {
-		accounts, err := local.ReadAccounts(genesis)
-		if err != nil {
-			return err
-		}
-		return WriteChain(ctx, staged, genesis, accounts, transfers, request.Options)
+		return local.UseAccounts(ctx, genesis, func(accounts chain.Accounts) error {
+			return WriteChain(ctx, staged, genesis, accounts, transfers, request.Options)
+		})
 	})
 }

@@ -77,7 +77,7 @@ func readBatch(stream io.Reader) ([]chain.Transfer, error) {
 // signBatches draws the payments in order, and signs each block's on a goroutine of group.
 func signBatches(ctx context.Context, group *errgroup.Group, batches chan<- chan []chain.Transfer, signer *keys.Signer, accountCount int, options Options) error {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	accounts := slices.Collect(accountset.NewPrefix(accountCount).Subtract(options.excludedAccounts).All())
+	accounts := slices.AppendSeq(make([]uint32, 0, accountCount), accountset.NewPrefix(accountCount).Subtract(options.excludedAccounts).All())
 	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(len(accounts)-1))
 	nextNonces := make([]uint64, accountCount)
 	for remaining := options.TransferCount; remaining > 0; remaining -= int64(options.BlockTransfers) {

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -10,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -25,13 +29,38 @@ func (l *Local) ReadGenesis() (*chain.Genesis, error) {
 	return chain.DecodeGenesis(data)
 }
 
-// ReadAccounts reads the genesis accounts and checks them against genesis.
-func (l *Local) ReadAccounts(genesis *chain.Genesis) (chain.Accounts, error) {
-	accounts, err := os.ReadFile(l.getPath(GenesisDirectoryName, chain.AccountsFileName))
+// UseAccounts calls use with the genesis accounts, which it checks against genesis. They share their memory with
+// the host's validators, and must not be read after use returns.
+func (l *Local) UseAccounts(ctx context.Context, genesis *chain.Genesis, use func(chain.Accounts) error) error {
+	accounts, err := memory.MapCopy(ctx, l.getPath(GenesisDirectoryName, chain.AccountsFileName))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return accounts, genesis.VerifyAccounts(accounts)
+	if err = genesis.VerifyAccounts(accounts.Data); err == nil {
+		err = use(accounts.Data)
+	}
+	return errors.Join(err, accounts.Unmap())
+}
+
+// ScanAccounts calls visit with consecutive parts of the genesis accounts, in constant memory. They are right only if it returns nil.
+func (l *Local) ScanAccounts(genesis *chain.Genesis, visit func(part chain.Accounts)) error {
+	file, err := os.Open(l.getPath(GenesisDirectoryName, chain.AccountsFileName))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // Nothing was written to it.
+	hasher, buffer := sha256.New(), make(chain.Accounts, 4096*chain.AccountSize)
+	for {
+		size, err := io.ReadFull(io.TeeReader(file, hasher), buffer)
+		if size >= chain.AccountSize {
+			visit(buffer[:size])
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return genesis.VerifyAccountsHash(chain.Hash(hasher.Sum(nil)))
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // GetGenesisHash returns the hash of the network that the host holds, or zero.

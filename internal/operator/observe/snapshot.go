@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/snapshot"
 )
@@ -35,12 +38,17 @@ type snapshotRequest struct {
 	SnapshotDelay  uint64 `json:"snapshot_delay"`
 	// SnapshotStep tells scheduled snapshots from checkpoints, whose hash no block carries.
 	SnapshotStep uint64 `json:"snapshot_step"`
+	// The response has ChunkCount chunks from FirstChunk on, or all if ChunkCount is 0.
+	FirstChunk int `json:"first_chunk"`
+	ChunkCount int `json:"chunk_count"`
 }
 
 // snapshotResponse has no State if the node has no committed snapshot.
 type snapshotResponse struct {
 	AcceptedHeight uint64 `json:"accepted_height"`
 	State          []byte `json:"state"`
+	// HasMore says that further chunks follow State.
+	HasMore bool `json:"has_more"`
 }
 
 // SnapshotTask reads a node's newest snapshot whose hash an accepted block carries.
@@ -60,7 +68,9 @@ func readCommittedSnapshot(_ context.Context, local *host.Local, request snapsho
 	for _, path := range paths {
 		manifest, readErr := snapshot.ReadFileManifest(vfs.OS{}, path)
 		if readErr == nil && manifest.Height%max(request.SnapshotStep, 1) == 0 && manifest.Height+request.SnapshotDelay <= response.AcceptedHeight {
-			if _, response.State, readErr = snapshot.ReadFile(path); readErr == nil {
+			chunkCount := cmp.Or(request.ChunkCount, len(manifest.ChunkHashes))
+			if response.State, readErr = snapshot.ReadFileChunks(path, request.FirstChunk, chunkCount); readErr == nil {
+				response.HasMore = request.FirstChunk+chunkCount < len(manifest.ChunkHashes)
 				return response, nil
 			}
 		}
@@ -82,9 +92,17 @@ func (o *Observer) SaveSnapshot(ctx context.Context, path string) (*SavedSnapsho
 // Before the first one that is the genesis state. The nodes may be running or stopped. A node's
 // snapshot is used only if it has the hash that the chain carries.
 func (o *Observer) FetchCommittedState(ctx context.Context) (string, *execution.State, error) {
-	genesis, genesisErr := o.GetGenesis()
+	genesis, err := o.GetGenesis()
+	if err != nil {
+		return "", nil, err
+	}
+	return o.fetchCommittedState(ctx, genesis, time.Now().Add(time.Duration(genesis.AccountCount)*writeTimePerAccount))
+}
+
+// fetchCommittedState waits until writeDeadline for running nodes that have none, since they may be writing their first.
+func (o *Observer) fetchCommittedState(ctx context.Context, genesis *chain.Genesis, writeDeadline time.Time) (string, *execution.State, error) {
 	current, err := o.GetInventory(ctx)
-	if err := errors.Join(genesisErr, err); err != nil {
+	if err != nil {
 		return "", nil, err
 	}
 	sources, unread := o.listChainSources(ctx, current)
@@ -110,17 +128,34 @@ func (o *Observer) FetchCommittedState(ctx context.Context) (string, *execution.
 		}
 		return nodeName, state, nil
 	}
-	if len(failures) > 0 {
+	isRunning := slices.ContainsFunc(sources, func(source inventory.NodeStatus) bool { return source.Detail != nil })
+	if len(failures) > 0 && isRunning && time.Now().Add(snapshotPollInterval).Before(writeDeadline) && clock.Sleep(ctx, snapshotPollInterval) {
+		return o.fetchCommittedState(ctx, genesis, writeDeadline)
+	} else if len(failures) > 0 {
 		return "", nil, errors.Join(failures[0], unread)
 	} else if unread != nil {
 		return "", nil, fmt.Errorf("no node that can be read has a committed snapshot, but the others may: %w", unread)
 	}
-	accounts, err := o.GetAccounts()
-	if err != nil {
-		return "", nil, err
-	}
-	return sources[0].Name, execution.NewState(genesis, accounts), nil
+	state, err := o.NewGenesisState(ctx, genesis)
+	return sources[0].Name, state, err
 }
+
+// NewGenesisState returns the state at height 0.
+func (o *Observer) NewGenesisState(ctx context.Context, genesis *chain.Genesis) (state *execution.State, err error) {
+	err = o.Local.UseAccounts(ctx, genesis, func(accounts chain.Accounts) error {
+		state = execution.NewState(genesis, accounts)
+		return nil
+	})
+	return state, err
+}
+
+const (
+	// chunksPerRequest bounds the memory that an agent takes for a response, at about 30 MB.
+	chunksPerRequest = 8
+	// A running node takes up to writeTimePerAccount to store a snapshot, at 16 bytes an account and its paced rate.
+	writeTimePerAccount  = 2 * time.Microsecond
+	snapshotPollInterval = 500 * time.Millisecond
+)
 
 // maxSkippedSnapshots bounds the earlier snapshots that SaveSnapshot tries.
 const maxSkippedSnapshots = 3
@@ -177,10 +212,14 @@ func (o *Observer) fetchSnapshot(ctx context.Context, genesis *chain.Genesis, so
 	if err != nil {
 		return nil, err
 	}
-	parameters := genesis.Parameters
-	response, err := SnapshotTask.Call(ctx, target, snapshotRequest{source.Name, carrier.Height, parameters.SnapshotDelay(), parameters.GetSnapshotStep()})
-	if err != nil || response.State == nil {
-		return nil, cmp.Or(err, errors.New("it stores no committed snapshot"))
+	request := snapshotRequest{source.Name, carrier.Height, genesis.Parameters.SnapshotDelay(), genesis.Parameters.GetSnapshotStep(), 0, chunksPerRequest}
+	var encoded []byte
+	for hasMore := true; hasMore; request.FirstChunk += chunksPerRequest {
+		response, err := SnapshotTask.Call(ctx, target, request)
+		if err != nil || response.State == nil {
+			return nil, cmp.Or(err, errors.New("it stores no committed snapshot"))
+		}
+		encoded, hasMore = append(encoded, response.State...), response.HasMore
 	}
-	return execution.DecodeCommittedState(genesis, response.State, carrier)
+	return execution.DecodeCommittedState(genesis, encoded, carrier)
 }

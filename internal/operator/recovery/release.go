@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
@@ -58,16 +59,14 @@ func ServeTip(environment process.Environment, ruleTable ledger.RuleTable, rootD
 		return err
 	}
 	return useNodeDisk(stoppedNode{local, stopped, request.Name}, func(disk *Disk) error {
-		accounts, err := local.ReadAccounts(disk.genesis)
-		if err != nil {
-			return err
-		}
 		disk.ruleTable = ruleTable
-		tip, err := disk.ComputeTip(accounts, request.Tip)
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(output).Encode(tip)
+		return local.UseAccounts(context.Background(), disk.genesis, func(accounts chain.Accounts) error {
+			tip, err := disk.ComputeTip(accounts, request.Tip)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(output).Encode(tip)
+		})
 	})
 }
 

@@ -103,13 +103,19 @@ func (d *Directory) GetGenesis() (*chain.Genesis, error) {
 	return d.Local.ReadGenesis()
 }
 
-// GetAccounts reads the genesis accounts and checks them against the genesis.
-func (d *Directory) GetAccounts() (chain.Accounts, error) {
+// GetOpeningBalances returns the genesis balance of each account.
+func (d *Directory) GetOpeningBalances() ([]uint64, error) {
 	genesis, err := d.GetGenesis()
 	if err != nil {
 		return nil, err
 	}
-	return d.Local.ReadAccounts(genesis)
+	balances := make([]uint64, 0, genesis.AccountCount)
+	err = d.Local.ScanAccounts(genesis, func(part chain.Accounts) {
+		for index := range uint32(part.Count()) {
+			balances = append(balances, part.GetOpeningBalance(index))
+		}
+	})
+	return balances, err
 }
 
 // GetAccountSeed reads the secret from which the account keys are derived.

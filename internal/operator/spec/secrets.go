@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
@@ -49,12 +50,18 @@ func (d *Directory) Init() error {
 // their credential from one network to the next, so an old operator file still reaches them.
 func (d *Directory) CheckAccountSeed() error {
 	seed, seedErr := d.GetAccountSeed()
-	accounts, accountsErr := d.GetAccounts()
-	if err := errors.Join(seedErr, accountsErr); err != nil {
+	genesis, genesisErr := d.GetGenesis()
+	if err := errors.Join(seedErr, genesisErr); err != nil {
 		return err
 	}
-	if IsSeedOfAccounts(seed, accounts) {
-		return nil
+	var firstAccount chain.Accounts
+	err := d.Local.ScanAccounts(genesis, func(part chain.Accounts) {
+		if firstAccount == nil {
+			firstAccount = slices.Clone(part[:chain.AccountSize])
+		}
+	})
+	if err != nil || IsSeedOfAccounts(seed, firstAccount) {
+		return err
 	}
 	return fmt.Errorf("the account seed in %s belongs to an earlier network of these hosts: attach another --dir with the current %s", d.directory, OperatorFileName)
 }

@@ -5,9 +5,9 @@
 package objectstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -34,7 +34,8 @@ var (
 	ErrDamaged = errors.New("is damaged")
 )
 
-const maxPreallocatedBytes = 32 << 20
+// maxObjectBytes is above the size of the largest table of accounts.
+const maxObjectBytes = 8 << 30
 
 // s3Parameters are those of s3blob.URLOpener. None holds a secret.
 var s3Parameters = []string{
@@ -161,7 +162,7 @@ func (b *Bucket) Close() error { return b.blobs.Close() }
 // Write durably stores data under keyPrefix and its hash, unless an intact copy is there. It returns the key.
 func (b *Bucket) Write(ctx context.Context, keyPrefix string, data []byte) (key string, err error) {
 	key = keyPrefix + chain.ComputeHash(data).String()
-	if _, err := b.Read(ctx, key); !IsRepairable(err) {
+	if err := b.checkObject(ctx, key); !IsRepairable(err) {
 		return key, err
 	}
 	if b.directory != "" { // fileblob syncs nothing, and its files are readable by all users.
@@ -172,13 +173,32 @@ func (b *Bucket) Write(ctx context.Context, keyPrefix string, data []byte) (key 
 	return key, b.convertError("write object", key, err)
 }
 
+// checkObject is Read in constant memory, without the contents.
+func (b *Bucket) checkObject(ctx context.Context, key string) error {
+	hasher := sha256.New()
+	if err := b.blobs.Download(ctx, key, hasher, nil); err != nil {
+		return b.convertError("read object", key, err)
+	}
+	return checkHash(key, chain.Hash(hasher.Sum(nil)))
+}
+
+func checkHash(key string, hash chain.Hash) error {
+	if !strings.HasSuffix(key, hash.String()) {
+		return fmt.Errorf("object %s %w: its bytes do not have the hash in its name", key, ErrDamaged)
+	}
+	return nil
+}
+
 // Read returns the contents of the object key.
 func (b *Bucket) Read(ctx context.Context, key string) ([]byte, error) {
 	data, err := b.ReadRange(ctx, key, 0, -1)
-	if err == nil && !strings.HasSuffix(key, chain.ComputeHash(data).String()) {
-		return nil, fmt.Errorf("object %s %w: its %d bytes do not have the hash in its name", key, ErrDamaged, len(data))
+	if err == nil {
+		err = checkHash(key, chain.ComputeHash(data))
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // ReadRange returns length bytes of the object key from offset on, or all for length -1, with one request. The caller must verify them.
@@ -193,11 +213,12 @@ func (b *Bucket) ReadRange(ctx context.Context, key string, offset, length int64
 	}
 	if offset+length > reader.Size() {
 		return nil, fmt.Errorf("object %s %w: it has %d bytes, expected at least %d", key, ErrDamaged, reader.Size(), offset+length)
+	} else if length > maxObjectBytes {
+		return nil, fmt.Errorf("object %s %w: it has %d bytes, expected at most %d", key, ErrDamaged, length, int64(maxObjectBytes))
 	}
-	// The buffer grows beyond maxPreallocatedBytes only as data arrives.
-	data := bytes.NewBuffer(make([]byte, 0, min(length, maxPreallocatedBytes)+bytes.MinRead))
-	_, err = io.CopyN(data, reader, length)
-	return data.Bytes(), b.convertError("read object", key, err)
+	data := make([]byte, length)
+	_, err = io.ReadFull(reader, data)
+	return data, b.convertError("read object", key, err)
 }
 
 // Object is an entry of a listing.

@@ -146,6 +146,20 @@ func readFile(files vfs.FileSystem, path string) (Manifest, []byte, error) {
 	return file.manifest, data, errors.Join(err, file.Close())
 }
 
+// ReadFileChunks returns up to count checked chunks of the snapshot file at path, from firstIndex on.
+func ReadFileChunks(path string, firstIndex, count int) (data []byte, err error) {
+	file, err := openSnapshotFile(vfs.OS{}, path)
+	if err != nil {
+		return nil, err
+	}
+	var chunk []byte
+	for index := firstIndex; index-firstIndex < count && index < len(file.manifest.ChunkHashes) && err == nil; index++ {
+		chunk, err = file.readChunk(chunk, index)
+		data = append(data, chunk...)
+	}
+	return data, errors.Join(err, file.Close())
+}
+
 // WriteFile atomically writes a portable snapshot file, in the format of a stored snapshot.
 func WriteFile(path string, manifest Manifest, data []byte) error {
 	return vfs.WriteAtomically(vfs.OS{}, path, manifest.EncodeFrame(), data)

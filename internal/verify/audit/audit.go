@@ -61,7 +61,7 @@ type network interface {
 	ListNodes() ([]inventory.Node, error)
 	GetInventory(ctx context.Context) (inventory.Inventory, error)
 	GetGenesis() (*chain.Genesis, error)
-	GetAccounts() (chain.Accounts, error)
+	GetOpeningBalances() ([]uint64, error)
 	GetAccountSeed() (keys.Seed, error)
 	GetProbeAccount(ctx context.Context) (uint32, error)
 	GetAnnouncedEpoch() (uint32, error)
@@ -131,7 +131,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	if err != nil {
 		return nil, err
 	}
-	accounts, err := network.GetAccounts()
+	balances, err := network.GetOpeningBalances()
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 		network: network, options: options, genesis: genesis, findings: findings, announcedEpoch: announcedEpoch,
 		httpClient:            inventory.NewHTTPClient(transport.OS{}, idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
-		reference: newReferenceChain(genesis, accounts, findings), lastProgressTime: time.Now(),
+		reference: newReferenceChain(genesis, balances, findings), lastProgressTime: time.Now(),
 		linkHealthTimes: map[linkFaultKey][]interval{}, disputedHeights: map[uint64]bool{},
 	}, nil
 }

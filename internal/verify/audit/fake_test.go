@@ -235,8 +235,10 @@ func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected fin
 	}
 }
 
-func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error)             { return n.genesis, nil }
-func (n *fakeNetwork) GetAccounts() (chain.Accounts, error)            { return n.accounts, nil }
+func (n *fakeNetwork) GetGenesis() (*chain.Genesis, error) { return n.genesis, nil }
+func (n *fakeNetwork) GetOpeningBalances() ([]uint64, error) {
+	return slices.Repeat([]uint64{openingBalance}, accountCount), nil
+}
 func (n *fakeNetwork) GetProbeAccount(context.Context) (uint32, error) { return accountCount - 1, nil }
 func (n *fakeNetwork) GetAnnouncedEpoch() (uint32, error)              { return n.announcedEpoch, nil }
 func (n *fakeNetwork) GetAccountSeed() (keys.Seed, error)              { return n.seed, nil }

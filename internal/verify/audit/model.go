@@ -33,10 +33,9 @@ type model struct {
 	allowsExpiry bool
 }
 
-func newModel(accounts chain.Accounts, supply uint64) *model {
-	m := &model{accounts: make([]modelAccount, accounts.Count()), usedNonces: newNonceTable(accounts.Count()), supply: supply, complete: true, knowsRules: true}
-	for index := range m.accounts {
-		balance := accounts.GetOpeningBalance(uint32(index))
+func newModel(openingBalances []uint64, supply uint64) *model {
+	m := &model{accounts: make([]modelAccount, len(openingBalances)), usedNonces: newNonceTable(len(openingBalances)), supply: supply, complete: true, knowsRules: true}
+	for index, balance := range openingBalances {
 		m.accounts[index] = modelAccount{low: balance, high: balance}
 	}
 	return m

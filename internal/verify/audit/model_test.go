@@ -8,7 +8,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/keys"
 )
 
 func TestNonceTableMatchesMap(t *testing.T) {
@@ -52,9 +51,9 @@ func BenchmarkMostGaps(b *testing.B) {
 // TestModelAcceptsOnlyRightOutcomes flips at most one outcome of a random history. The model must
 // notice at once if it started at genesis, and otherwise when it reads the true balances.
 func TestModelAcceptsOnlyRightOutcomes(t *testing.T) {
-	accounts := keys.Seed{}.BuildAccounts(accountCount, func(uint32) uint64 { return openingBalance })
 	rapid.Check(t, func(t *rapid.T) {
-		m, balances := newModel(accounts, accountCount*openingBalance), slices.Repeat([]uint64{openingBalance}, accountCount)
+		balances := slices.Repeat([]uint64{openingBalance}, accountCount)
+		m := newModel(balances, accountCount*openingBalance)
 		if rapid.Bool().Draw(t, "isPruned") {
 			m.forgetBalances(0)
 		}

@@ -43,9 +43,9 @@ type referenceChain struct {
 	transferCount, balanceCount uint64
 }
 
-func newReferenceChain(genesis *chain.Genesis, accounts chain.Accounts, findings *findings) *referenceChain {
+func newReferenceChain(genesis *chain.Genesis, openingBalances []uint64, findings *findings) *referenceChain {
 	return &referenceChain{
-		findings: findings, model: newModel(accounts, genesis.Supply), roster: newRosterHistory(genesis),
+		findings: findings, model: newModel(openingBalances, genesis.Supply), roster: newRosterHistory(genesis),
 		blockIDs: []chain.Hash{genesis.Hash}, linkedFrom: 1, replayedFrom: 1,
 	}
 }
