@@ -4,7 +4,7 @@
 // Blocks are added in runs of consecutive heights. Each run becomes one sorted table, which Pebble ingests
 // atomically and without a log. A number in a key is its length and its big-endian bytes, so keys sort by it.
 //
-//	0                           the coverage: first(8) last(8) lastID(32) epoch(4) for each range of heights
+//	0                           formatVersion(4), and the coverage: first(8) last(8) lastID(32) epoch(4) for each range of heights
 //	account(4) 1 lastHeight     the heights of one run with a transfer from or to the account, as differences from the last
 //	account(4) 2 lastNonce      consecutive nonces that one run used, last first: a height's difference and a count for each group
 //
@@ -38,6 +38,9 @@ import (
 )
 
 const (
+	// formatVersion must change with the meaning of any key or value, since an entry that a seek misses looks like no transfer.
+	formatVersion = 0x69647801
+
 	heightsKind = 1
 	noncesKind  = 2
 
@@ -185,6 +188,9 @@ func (x *Index) loadCoverage() error {
 		return err
 	}
 	reader := wire.NewReader(value)
+	if version := reader.ReadUint32(); version != formatVersion {
+		reader.Fail("it has format %#x, expected %#x", version, formatVersion)
+	}
 	for range reader.ReadCount(16 + len(chain.Hash{})) {
 		heights := interval.Range{First: reader.ReadUint64(), Last: reader.ReadUint64()}
 		coverage = append(coverage, Coverage{heights, ancestry.Head{Height: heights.Last, BlockID: reader.ReadHash(), Epoch: reader.ReadUint32()}})
@@ -251,7 +257,7 @@ func (x *Index) writeTable(path string, coverage []Coverage, run *Run) error {
 		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.database.TableFormat()))
-	value := binary.BigEndian.AppendUint32(nil, uint32(len(coverage)))
+	value := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, formatVersion), uint32(len(coverage)))
 	for _, covered := range coverage {
 		value = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, covered.First), covered.Last), covered.Head.BlockID[:]...)
 		value = binary.BigEndian.AppendUint32(value, covered.Head.Epoch)
