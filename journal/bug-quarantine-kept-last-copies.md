@@ -17,8 +17,8 @@ It changes no quarantined file. `MoveFile` removes only a file that it has read 
 Cutting a forked history at the fork needs that height, which is unknown while the node is stopped and its peers have pruned it.
 
 **The other readers.** An unreadable log, key or snapshot is [renamed, and replaced from peers](bug-unreadable-log.md). An unreadable index is deleted and rebuilt, and an ID list is fetched again.
-A store's read error removes nothing. An unreadable page of a mark, of `origin`, of `log/end` or of the receipts counts as absent at a start, and is overwritten. Those hold no block that the log lacks
-except after a torn write, but a read error just then would hide that write or a restored disk.
+A store's read error removes nothing. An unreadable page of a mark or of `log/end` counted as absent at a start and was overwritten, which could hide a restored disk or a damaged last commit.
+The log now becomes unverified first, so its peers check it before it votes.
 
 **Cost.** Restored blocks take their space twice until the operator empties the quarantine. Restored blocks of rule version 1 are unchecked until the node has proven their outcomes again.
 

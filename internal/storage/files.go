@@ -21,11 +21,16 @@ func ReadRequiredFile(files vfs.FileSystem, path string) ([]byte, error) {
 }
 
 // ReadRedundantFile reads a file whose invalid frames count as absent, and so do its unreadable pages.
-// It writes such a file anew, since a later write to part of an unreadable page would fail.
-func ReadRedundantFile(files vfs.FileSystem, path string) ([]byte, error) {
+// It writes such a file anew, since a later write to part of an unreadable page would fail. It first calls
+// recordUnknown, unless that is nil, since those pages may have contradicted the other files.
+func ReadRedundantFile(files vfs.FileSystem, path string, recordUnknown func() error) ([]byte, error) {
 	data, isComplete, err := ReadFileAroundErrors(files, path)
 	if err != nil || isComplete {
 		return data, err
+	} else if recordUnknown != nil {
+		if err := recordUnknown(); err != nil {
+			return nil, err
+		}
 	}
 	file, err := files.Open(path, vfs.ReadWrite)
 	if err != nil {

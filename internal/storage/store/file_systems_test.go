@@ -99,6 +99,7 @@ func TestUnreadableFileDoesNotPreventOpen(t *testing.T) {
 		require.NotEmpty(t, storetest.ReadFile(t, files, path))
 		storetest.UseStore(t, storetest.NewOptionsWithMarks(&badSectorFiles{files, path}), func(dataStore *store.Store) {
 			require.Equal(t, keepsKey, dataStore.GetIdentity() == 7 && len(storetest.ListPaths(t, files, storage.QuarantineDirectoryName, "")) == 0, path)
+			require.Equal(t, keepsKey && path != "/data/origin", dataStore.Log.IsUnverified(), "%s may have shown that the log is old", path)
 			require.NoError(t, dataStore.Log.SyncLogEnd())
 		})
 	}

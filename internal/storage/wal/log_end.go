@@ -133,9 +133,16 @@ func (l *Log) refreshLogEnd() error {
 }
 
 // checkLogEnd runs before Log.load trims the log. It repairs the segment that the logEnd of the key id covers, and updates
-// its length in segments. The log becomes unverified if it ends in an ambiguous frame, other than the commit after the logEnd.
+// its length in segments. The log becomes unverified if it ends in an ambiguous frame, other than the commit after the logEnd,
+// or if the logEnd is unreadable.
 func (l *Log) checkLogEnd(id chain.ValidatorID, segments []logSegment) error {
-	slots, err := storage.ReadRedundantFile(l.files, filepath.Join(l.directory, logEndFileName))
+	flagUnverified := func() error {
+		if id == 0 || l.options.MarkDirectory == "" {
+			return nil
+		}
+		return errors.Join(l.files.MakeDirectory(l.options.MarkDirectory), writeUnverifiedFlag(l.files, l.formatMarkPath(id), true))
+	}
+	slots, err := storage.ReadRedundantFile(l.files, filepath.Join(l.directory, logEndFileName), flagUnverified)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if id == 0 {
@@ -161,8 +168,8 @@ func (l *Log) checkLogEnd(id chain.ValidatorID, segments []logSegment) error {
 		end := findFramesEnd(data, segment.number)
 		if end == nextCommit {
 			nextCommit = frame.Position{FileNumber: segment.number + 1, Offset: 0}
-		} else if nextCommit.IsBefore(end) && isAmbiguousFrame(data, end) && l.options.MarkDirectory != "" {
-			if err := errors.Join(l.files.MakeDirectory(l.options.MarkDirectory), writeUnverifiedFlag(l.files, l.formatMarkPath(id), true)); err != nil {
+		} else if nextCommit.IsBefore(end) && isAmbiguousFrame(data, end) {
+			if err := flagUnverified(); err != nil {
 				return err
 			}
 		}

@@ -53,9 +53,9 @@ func readFileID(reader *wire.Reader) vfs.FileID {
 }
 
 // readMark returns the mark at path and whether its file is a copy. It returns nil for a file that is
-// missing or invalid, as after a crash during its creation.
-func readMark(files vfs.FileSystem, path string) (stored *mark, isCopy bool, err error) {
-	data, err := storage.ReadRedundantFile(files, path)
+// missing or invalid, as after a crash during its creation. recordUnknown is that of ReadRedundantFile.
+func readMark(files vfs.FileSystem, path string, recordUnknown func() error) (stored *mark, isCopy bool, err error) {
+	data, err := storage.ReadRedundantFile(files, path, recordUnknown)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	} else if err != nil {
@@ -145,7 +145,7 @@ func (l *Log) attachMark() error {
 // that has lost its high-water mark from a directory that never had one.
 func (l *Log) writeOrigin() (err error) {
 	files, path := l.files, filepath.Join(l.dataDirectory, OriginFileName)
-	if stored, isCopy, err := readMark(files, path); err != nil || stored != nil && !isCopy {
+	if stored, isCopy, err := readMark(files, path, nil); err != nil || stored != nil && !isCopy {
 		return err
 	}
 	file, err := files.Open(path, vfs.Create)
@@ -185,12 +185,13 @@ func (l *Log) findForgottenVotes(stored identity) (evidence string, err error) {
 
 func (l *Log) compareWithMark(path string) (evidence string, err error) {
 	files, end := l.files, l.getActive().getEnd()
-	stored, isMarkCopy, err := readMark(files, path)
+	flagUnverified := func() error { return writeUnverifiedFlag(files, path, true) }
+	stored, isMarkCopy, err := readMark(files, path, flagUnverified)
 	switch {
 	case err != nil:
 		return "", err
 	case stored == nil:
-		if _, isCopy, err := readMark(files, filepath.Join(l.dataDirectory, OriginFileName)); err != nil || !isCopy {
+		if _, isCopy, err := readMark(files, filepath.Join(l.dataDirectory, OriginFileName), flagUnverified); err != nil || !isCopy {
 			return "", err
 		}
 		return fmt.Sprintf("the directory is a copy, and its high-water mark %s is missing", path), nil
@@ -198,7 +199,7 @@ func (l *Log) compareWithMark(path string) (evidence string, err error) {
 		return fmt.Sprintf("the log ends at offset %d of segment %d, and its high-water mark %s at offset %d of segment %d",
 			end.Offset, end.FileNumber, path, stored.end.Offset, stored.end.FileNumber), nil
 	case isMarkCopy: // The whole network was copied, or the whole machine restored.
-		return "", writeUnverifiedFlag(files, path, true)
+		return "", flagUnverified()
 	case stored.isFinal:
 		return "", nil
 	}

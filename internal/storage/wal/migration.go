@@ -68,7 +68,7 @@ func (c ClosedLog) IsEndProven() (bool, error) {
 	if err := errors.Join(keyErr, err); err != nil {
 		return false, err
 	}
-	slots, err := storage.ReadRedundantFile(l.files, filepath.Join(l.directory, logEndFileName))
+	slots, _, err := storage.ReadFileAroundErrors(l.files, filepath.Join(l.directory, logEndFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}

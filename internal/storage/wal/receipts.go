@@ -42,7 +42,7 @@ func (l *Log) WriteReceipts(records []ReceiptRecord, mustSync bool) error {
 // ReadReceipts returns the intact records of WriteReceipts.
 func (l *Log) ReadReceipts() (records []ReceiptRecord, err error) {
 	path := filepath.Join(l.options.MarkDirectory, receiptsFileName)
-	data, err := storage.ReadRedundantFile(l.files, path)
+	data, err := storage.ReadRedundantFile(l.files, path, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 // unverifiedSuffix names an empty file beside a key's mark. It exists while the log may lack votes that
-// the machine cannot prove lost: the log and its mark are both copies, or the log ended in an invalid frame.
+// the machine cannot prove lost: the log and its mark are both copies, the log ended in an invalid frame, or its
+// mark or logEnd was unreadable.
 const unverifiedSuffix = ".unverified"
 
 // IsUnverified reports whether only the node's peers can tell that the log is complete.
