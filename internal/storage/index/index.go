@@ -94,6 +94,8 @@ func Open(files vfs.FileSystem, directory string) (*Index, error) {
 	x.options.Experimental.FileCacheShards, x.options.Experimental.ReadSamplingMultiplier = 1, -1
 	x.options.Levels[0].BlockSize, x.options.TargetFileSizes[0] = 16<<10, 8<<20
 	x.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Zstandard saves a fifth of the last level, which holds most keys, and adds up to 170 µs to a seek. See journal/history-tiering.md.
+	x.options.Levels[len(x.options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
 	x.options.EnsureDefaults()
 	var err error
 	if x.database, err = pebble.Open(directory, x.options); err != nil {
