@@ -13,6 +13,7 @@ import csv
 import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -129,9 +130,11 @@ class Run:
             return objects
         return {}
 
-    def print_store_lines(self, title: str, output: str) -> None:
-        lines = [line.strip()[:330] for line in output.splitlines() if "history store" in line or line.startswith("audit:")]
-        print(f"{title}:", *lines[:2], *lines[2:][-1:], sep="\n    ", flush=True)
+    def print_store_problems(self, *command: str, check: bool = False) -> None:
+        """Prints what the command says about each store, without the objects' hashes, and its verdict."""
+        output = re.sub(r"-[0-9a-f]{64}", "", self.run_command(*command, check=check))
+        problems = dict(re.findall(r"the history store (\S+) (.*?)(?=the history store|$)", output, re.MULTILINE))
+        print(f"{self.phase}, {command[0]}:", *(f"{url} {text[:200]}" for url, text in problems.items()), *re.findall("audit: .*", output), sep="\n    ", flush=True)
 
     def print_latencies(self) -> None:
         latencies = defaultdict(list)
@@ -154,16 +157,17 @@ def main() -> None:
         for index, run.phase in enumerate(PHASES):
             removed = run.apply_fault()
             time.sleep(max(0, started_at + (index + 1) * seconds - time.time()))
-            run.print_store_lines(f"status after '{run.phase}'", run.run_command("status", check=False))
+            run.print_store_problems("status")
         if load.wait() != 0:
             sys.exit(f"replay exited with status {load.returncode}")
         run.phase = "after the load"
-        run.print_store_lines("audit without those objects", run.run_command("audit", check=False))
+        run.print_store_problems("audit")
         for name, data in removed.items():
             write_file_object(name, data)
         run.print_latencies()
         time.sleep(15)
-        run.print_store_lines("audit with them put back", run.run_command("audit", "--replay-all", "--results", "results.csv"))
+        run.phase = "objects put back"
+        run.print_store_problems("audit", "--replay-all", "--results", "results.csv", check=True)
         texts = run.outputs + [path.read_text(errors="replace") for pattern in ("*.log", "*.json*") for path in Path().rglob(pattern) if "minio" not in path.parts]
         if any(S3_SECRET in text for text in texts) or any(counts["WRONG"] for counts in run.read_counts.values()):
             sys.exit("a statement was wrong, or an output has the store's secret")
