@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/operator/events"
@@ -20,6 +21,10 @@ import (
 
 // Each host gets its own random bootstrap addresses, so that no node is contacted by all others.
 const bootstrapAddressCount = 8
+
+// restartGroupSize is the number of hosts whose starts wait for each other's stops. The events of a node's stop and
+// start must not overlap, and one pair of events for each host would fill the log.
+const restartGroupSize = 24
 
 // eventsByAction has the event that records each action, if any.
 var eventsByAction = map[host.Action]events.Action{
@@ -128,18 +133,36 @@ func (e *Executor) CallHostsWithHeights(ctx context.Context, request host.Action
 // to them. Once it has begun it runs to the end, even if ctx ends.
 func (e *Executor) RestartNodes(ctx context.Context, start host.ActionRequest, resync *host.Resync) (restarted []string, err error) {
 	err = e.RunExclusively(ctx, start.Names, AdmitAfterFaults(start.Names), func() error {
-		ctx := context.WithoutCancel(ctx)
-		names, stopErr := e.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: start.Names})
-		var wipeErr, startErr error
-		if resync != nil {
-			// A node whose host refuses the wipe starts again with its data.
-			_, wipeErr = e.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names, Resync: resync})
+		current, err := e.ReadState()
+		if err != nil {
+			return err
 		}
-		start.Action, start.Names = host.Start, names
-		restarted, startErr = e.CallHostsWithAction(ctx, start)
-		return errors.Join(stopErr, wipeErr, startErr)
+		hosts, namesByHost := e.GroupByHost(current, collections.Map(current.FindEntries(start.Names), func(entry *spec.NodeEntry) inventory.Node { return entry.Node }))
+		groups := slices.Collect(slices.Chunk(hosts.Addresses, restartGroupSize))
+		results, errs := make([][]string, len(groups)), make([]error, len(groups))
+		var workers sync.WaitGroup
+		for index, addresses := range groups {
+			request := start
+			request.Names = slices.Concat(collections.Map(addresses, func(address string) []string { return namesByHost[address] })...)
+			workers.Go(func() { results[index], errs[index] = e.restartGroup(context.WithoutCancel(ctx), request, resync) })
+		}
+		workers.Wait()
+		restarted = slices.Concat(results...)
+		return errors.Join(errs...)
 	})
 	return restarted, err
+}
+
+func (e *Executor) restartGroup(ctx context.Context, start host.ActionRequest, resync *host.Resync) (restarted []string, err error) {
+	names, stopErr := e.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: start.Names})
+	var wipeErr, startErr error
+	if resync != nil {
+		// A node whose host refuses the wipe starts again with its data.
+		_, wipeErr = e.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Wipe, Names: names, Resync: resync})
+	}
+	start.Action, start.Names = host.Start, names
+	restarted, startErr = e.CallHostsWithAction(ctx, start)
+	return restarted, errors.Join(stopErr, wipeErr, startErr)
 }
 
 // ConfigureNodes changes the configuration for the next starts of the named nodes.

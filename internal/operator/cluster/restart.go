@@ -29,10 +29,8 @@ const forcedCatchUpTimeout = 3 * time.Second
 type rollout struct {
 	plan.Rollout
 	network *apply.Executor
-	// unverified has the nodes that vote on Release, and may not have checked a digest yet. votingHeights has the height
-	// at which each was first seen to vote.
-	unverified    []string
-	votingHeights map[string]uint64
+	// lastView is the newest observation of the whole network in a wait.
+	lastView observe.View
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
@@ -75,7 +73,7 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	if err := checkReleaseBindings(ctx, network, selected, options.Release); err != nil {
 		return nil, err
 	}
-	r := &rollout{network: network, votingHeights: map[string]uint64{}, Rollout: plan.Rollout{
+	r := &rollout{network: network, Rollout: plan.Rollout{
 		RestartOptions: options, IsSelected: collections.BuildSet(inventory.ListNames(selected)), IsDone: map[string]bool{}, MovedAtHeights: map[string]uint64{},
 		IncludesJoiners: options.Release != "" && options.Selector.IsNetworkWide(),
 	}}
@@ -161,10 +159,11 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			}
 			continue
 		} else if len(batch) == 0 {
+			stragglers := r.Stragglers
 			if err := r.waitUntilVoting(ctx, nil); err != nil {
 				return restarted, err
 			}
-			return restarted, r.waitForDigestChecks(ctx, r.unverified)
+			return restarted, r.waitForBlocks(ctx, stragglers, 1)
 		}
 		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
@@ -176,12 +175,13 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		} else if err != nil {
 			return restarted, err
 		}
-		if len(restarted) == len(done) || float64(len(r.unverified)+len(r.Stragglers)+len(batch)) > plan.MaxUnverifiedShare*float64(nodeCount) {
-			if err := r.waitForDigestChecks(ctx, r.unverified); err != nil {
-				return restarted, err
-			}
-			r.unverified = nil
-		} else if err := r.waitForBlocks(ctx, r.excludeStragglers(done), 1); err != nil {
+		if len(restarted) == len(done) || plan.IsLargeBatch(len(batch), nodeCount) {
+			err = r.waitForDigestChecks(ctx, r.excludeStragglers(done))
+		} else {
+			// A start executes the blocks since a proven snapshot again, so these nodes have checked their digests already.
+			err = r.waitForBlocks(ctx, r.excludeStragglers(done), 1)
+		}
+		if err != nil {
 			return restarted, err
 		}
 	}
@@ -262,15 +262,10 @@ func (r *rollout) waitUntilVoting(ctx context.Context, batch []string) error {
 		return nil, nil
 	}
 	if r.Release != "" {
-		genesis, err := r.network.GetGenesis()
-		if err != nil {
-			return err
-		}
-		isHalted, err := r.waitWhileAgreeing(ctx, "vote and serve", names, func(current inventory.Inventory, nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
-			r.recordDigestChecks(current, genesis.Parameters.Depth+digestDelayMargin)
+		isHalted, err := r.waitWhileAgreeing(ctx, "vote and serve", names, func(_ inventory.Inventory, nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
 			return listAwaited(nodes)
 		})
-		if r.unverified = append(r.unverified, r.excludeStragglers(names)...); isHalted || err != nil {
+		if isHalted || err != nil {
 			return err
 		}
 	} else if maxStragglerCount > 0 {

@@ -34,20 +34,6 @@ func (r *rollout) waitForDigestChecks(ctx context.Context, names []string) error
 	return r.waitForBlocks(ctx, names, genesis.Parameters.Depth+digestDelayMargin)
 }
 
-// recordDigestChecks takes the nodes out of r.unverified that have accepted blockCount blocks since they began to vote.
-// So one batch is checked while the next one starts.
-func (r *rollout) recordDigestChecks(current inventory.Inventory, blockCount uint64) {
-	isChecked := map[string]bool{}
-	for _, status := range current.Nodes {
-		if !r.IsDone[status.Name] || status.Release != r.Release || !status.IsCastingVotes() {
-			continue
-		}
-		r.votingHeights[status.Name] = cmp.Or(r.votingHeights[status.Name], status.AcceptedHeight)
-		isChecked[status.Name] = status.AcceptedHeight >= r.votingHeights[status.Name]+blockCount
-	}
-	r.unverified = slices.DeleteFunc(r.unverified, func(name string) bool { return isChecked[name] })
-}
-
 // waitForBlocks waits until the named nodes vote and have accepted blockCount more blocks, or fewer on a
 // slow chain. It always ends on a new block, because nodes report a stall only after some seconds.
 // Nodes with an injected fault are left out, if another node on the release passes.
@@ -99,7 +85,7 @@ func (r *rollout) waitForBlocks(ctx context.Context, names []string, blockCount 
 // because a rollback must move more nodes first.
 func (r *rollout) waitWhileAgreeing(ctx context.Context, goal string, names []string, check func(inventory.Inventory, []inventory.NodeStatus) ([]inventory.NodeStatus, error)) (isHalted bool, err error) {
 	isNamed := collections.BuildSet(names)
-	err = r.network.WaitUntilObserved(ctx, goal, nil, r.network.ProgressTimeout, func(observed observe.Observation) ([]inventory.NodeStatus, error) {
+	err = r.network.WaitUntilViewed(ctx, goal, names, &r.lastView, func(observed observe.Observation) ([]inventory.NodeStatus, error) {
 		isHalted = r.IsRollback && observed.IsHaltedByDisagreement() && slices.ContainsFunc(observed.Nodes, r.IsPending)
 		if err := r.CheckAgreement(observed.Inventory); err != nil || isHalted {
 			return nil, err

@@ -32,5 +32,5 @@ func TestStragglerShrinksLaterBatchesInsteadOfDelayingThem(t *testing.T) {
 	restarted, err := Restart(t.Context(), network, plan.RestartOptions{Selector: plan.Selector{All: true}, BatchSize: 12})
 	require.NoError(t, err)
 	require.Len(t, restarted, 30)
-	require.Equal(t, []any{18, 7, 1, 0}, remainingCounts)
+	require.Equal(t, []any{18, 7, 0}, remainingCounts)
 }

@@ -59,6 +59,39 @@ func (o *Observer) WaitUntil(ctx context.Context, goal string, names []string, c
 }
 
 func (o *Observer) WaitUntilObserved(ctx context.Context, goal string, names []string, progressTimeout time.Duration, check func(Observation) ([]inventory.NodeStatus, error)) error {
+	return o.pollUntil(ctx, goal, progressTimeout, check, func() (Observation, int, error) {
+		observed, err := o.ObserveNodes(ctx, names, DecisionLimits)
+		return observed, len(observed.Nodes), err
+	})
+}
+
+// View is an observation of the whole network, in which some statuses may be newer than the rest.
+type View struct {
+	Observation
+	observedAt time.Time
+}
+
+// WaitUntilViewed is WaitUntilObserved for all nodes. In a large network, it polls the named ones as often as their
+// number allows, and takes the others from view, which it renews after two of its poll intervals. So check must reserve no node.
+func (o *Observer) WaitUntilViewed(ctx context.Context, goal string, names []string, view *View, check func(Observation) ([]inventory.NodeStatus, error)) error {
+	return o.pollUntil(ctx, goal, o.ProgressTimeout, check, func() (_ Observation, _ int, err error) {
+		if lifetime := 2 * time.Duration(len(view.Nodes)) * pollIntervalPerNode; lifetime <= MinPollInterval || time.Since(view.observedAt) >= lifetime {
+			view.Observation, err = o.ObserveNodes(ctx, nil, DecisionLimits)
+			view.observedAt = time.Now()
+			return view.Observation, len(names), err
+		}
+		statuses, err := o.CollectStatuses(ctx, names, DecisionLimits)
+		for _, status := range statuses {
+			if index := slices.IndexFunc(view.Nodes, func(other inventory.NodeStatus) bool { return other.Name == status.Name }); index >= 0 {
+				view.Nodes[index] = status
+			}
+		}
+		return view.Observation, len(names), err
+	})
+}
+
+// pollUntil takes the number of nodes that sets the poll interval from observe.
+func (o *Observer) pollUntil(ctx context.Context, goal string, progressTimeout time.Duration, check func(Observation) ([]inventory.NodeStatus, error), observe func() (Observation, int, error)) error {
 	var awaited []inventory.NodeStatus
 	describeWait := func() string {
 		if len(awaited) == 0 {
@@ -69,7 +102,7 @@ func (o *Observer) WaitUntilObserved(ctx context.Context, goal string, names []s
 	_, hasDeadline := ctx.Deadline()
 	progress := progressTracker{math.MaxInt, map[progressStage]uint64{}}
 	for reportedAt, advancedAt := time.Now(), time.Now(); ; {
-		observed, err := o.ObserveNodes(ctx, names, DecisionLimits)
+		observed, polledCount, err := observe()
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w while %s", context.Cause(ctx), describeWait())
 		} else if err != nil {
@@ -87,7 +120,7 @@ func (o *Observer) WaitUntilObserved(ctx context.Context, goal string, names []s
 			o.ReportProgress("%s", describeWait())
 			reportedAt = time.Now()
 		}
-		clock.Sleep(ctx, MinPollInterval+time.Duration(len(observed.Nodes))*pollIntervalPerNode)
+		clock.Sleep(ctx, MinPollInterval+time.Duration(polledCount)*pollIntervalPerNode)
 	}
 }
 

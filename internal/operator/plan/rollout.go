@@ -21,11 +21,17 @@ func NewDisagreementError(current inventory.Inventory, release string) error {
 }
 
 const (
-	// defaultBatchShare leaves room for faults below the 20% that may be down without delaying transfers.
-	defaultBatchShare = 0.1
-	// MaxUnverifiedShare bounds the nodes that run a new release before its digests have been checked.
-	MaxUnverifiedShare = 0.2
+	// By default, a batch brings the nodes that do not vote to defaultDownShare, which leaves room for faults below
+	// the 20% that may be down without delaying transfers. Other faults shrink it no further than minBatchShare.
+	defaultDownShare, minBatchShare = 0.15, 0.1
+	// From minSharedBatchSize on, a batch may leave stragglers, and include archive nodes.
+	minSharedBatchSize = 10
 )
+
+// IsLargeBatch reports whether a batch exceeds the default share of the network, as each does in a small one.
+func IsLargeBatch(batchSize, nodeCount int) bool {
+	return float64(batchSize) > defaultDownShare*float64(nodeCount)
+}
 
 // The causes of the errors for a rollout that has stopped.
 var (
@@ -45,7 +51,7 @@ type RestartOptions struct {
 	HistoryStores history.StoreConfig
 	// Verify, if set, replaces the network's mode of signature checks.
 	Verify chain.Verification
-	// BatchSize is the number of nodes that are down at once. The default is 10% of the network.
+	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network.
 	BatchSize int
 	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
 	Force bool
@@ -73,8 +79,8 @@ type Rollout struct {
 // CountAllowedStragglers returns how many nodes may still be starting when a batch of batchSize ends: a fifth of a
 // large one, since the slowest of many nodes takes several times the usual. A release's first batch has none.
 func (r *Rollout) CountAllowedStragglers(batchSize int) int {
-	const minBatchSize, stragglerDivisor = 10, 5
-	if batchSize < minBatchSize || len(r.IsDone) == 0 || r.Resync || r.IsRollback || r.Release != "" && !r.HasEvidence {
+	const stragglerDivisor = 5
+	if batchSize < minSharedBatchSize || len(r.IsDone) == 0 || r.Resync || r.IsRollback || r.Release != "" && !r.HasEvidence {
 		return 0
 	}
 	return batchSize / stragglerDivisor
@@ -128,17 +134,24 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 		return idleRank
 	}
 	rank := slices.Min(collections.Map(batch, rankNode))
-	names := inventory.ListNames(collections.Filter(batch, func(status inventory.NodeStatus) bool { return rankNode(status) == rank }))
-	batchSize := cmp.Or(r.BatchSize, max(1, int(defaultBatchShare*float64(len(current.Filter(inventory.NodeStatus.IsPresent))))))
-	batchSize = max(1, batchSize-len(r.Stragglers))
+	listRank := func(rank int) []inventory.NodeStatus {
+		return collections.Filter(batch, func(status inventory.NodeStatus) bool { return rankNode(status) == rank })
+	}
+	names, batchSize := inventory.ListNames(r.spreadOverHosts(current, listRank(rank))), r.computeBatchSize(current)
+	maxArchiveCount := max(1, len(current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsServing() }))/2)
 	switch {
 	case rank == idleRank:
 		batchSize = len(names)
 	case rank == archiveRank && r.Resync:
 		batchSize = 1
 	case rank == archiveRank && !r.Force:
-		archiveCount := len(current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsServing() }))
-		batchSize = min(batchSize, max(1, archiveCount/2))
+		batchSize = min(batchSize, maxArchiveCount)
+	case rank == voterRank && !r.Resync && !r.Force && batchSize >= minSharedBatchSize && len(r.IsDone) > 0:
+		// Batches of their own would take as long as those of hundreds of other nodes, so archive nodes join the last ones.
+		archives, batchCount := listRank(archiveRank), (len(batch)+batchSize-1)/batchSize
+		if len(archives) > (batchCount-1)*maxArchiveCount && !slices.ContainsFunc(current.Nodes, isArchiveOutOfService) {
+			names = append(inventory.ListNames(archives[:min(len(archives), maxArchiveCount)]), names...)
+		}
 	}
 	switch names = names[:min(len(names), batchSize)]; {
 	case r.Force:
@@ -147,6 +160,32 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 		return names, current.CanDelete(names)
 	}
 	return names, r.CheckStop(current, names)
+}
+
+func isArchiveOutOfService(status inventory.NodeStatus) bool {
+	return status.Archive && status.IsPresent() && (!status.IsServing() || status.Reserved != "" || status.DeletionAnnounced)
+}
+
+func (r *Rollout) computeBatchSize(current inventory.Inventory) int {
+	if r.BatchSize > 0 {
+		return max(1, r.BatchSize-len(r.Stragglers))
+	}
+	present := current.Filter(inventory.NodeStatus.IsPresent)
+	downCount := len(collections.Filter(present, func(status inventory.NodeStatus) bool { return !status.IsCastingVotes() || status.Reserved != "" }))
+	return max(1, int(defaultDownShare*float64(len(present)))-downCount, int(minBatchShare*float64(len(present)))-len(r.Stragglers))
+}
+
+// spreadOverHosts orders nodes so that each host has one before any has two, counting its stragglers, since a start takes
+// the CPU that its machine's other validators leave. Hosts with more nodes go first, so that the last batch is spread too.
+func (r *Rollout) spreadOverHosts(current inventory.Inventory, nodes []inventory.NodeStatus) []inventory.NodeStatus {
+	isStraggler, countsByHost, turns := collections.BuildSet(r.Stragglers), map[string]int{}, map[string]int{}
+	for _, status := range slices.Concat(current.Filter(func(status inventory.NodeStatus) bool { return isStraggler[status.Name] && !status.IsCastingVotes() }), nodes) {
+		turns[status.Name] = countsByHost[status.Host]
+		countsByHost[status.Host]++
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b inventory.NodeStatus) int {
+		return cmp.Or(turns[a.Name]-turns[b.Name], countsByHost[b.Host]-countsByHost[a.Host])
+	})
 }
 
 // CheckStop is Inventory.CanStop, but a rollback may stop any node of a network that it may resume.
