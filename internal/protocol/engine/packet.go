@@ -94,6 +94,10 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 		if change := chain.ReadRosterChange(&reader); e.admitPacket(from, &reader, epoch) {
 			e.membership.ReceiveChange(change)
 		}
+	case message.KindEarlyJoin:
+		if change := chain.ReadRosterChange(&reader); e.admitPacket(from, &reader, epoch) {
+			e.membership.ReceiveEarlyJoin(from, change)
+		}
 	default:
 		e.step.Counters.MalformedPackets++
 	}

@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
@@ -27,13 +28,18 @@ const (
 type request struct {
 	chain.RosterChange
 	firstReceivedAt, receivedAt time.Duration
+	isEarlyJoin                 bool
 }
 
 // ReceiveChange keeps a request for this node's next block.
 func (m *Membership) ReceiveChange(change chain.RosterChange) {
+	m.keepRequest(change, message.KindChange)
+}
+
+func (m *Membership) keepRequest(change chain.RosterChange, kind message.Kind) {
 	m.expireRequests()
 	index := slices.IndexFunc(m.requests, func(other request) bool { return isReplacedBy(other.RosterChange, change) })
-	if received := (request{change, m.step.Now, m.step.Now}); index >= 0 {
+	if received := (request{change, m.step.Now, m.step.Now, kind == message.KindEarlyJoin}); index >= 0 {
 		if m.requests[index].RosterChange == change {
 			received.firstReceivedAt = m.requests[index].firstReceivedAt
 		}
@@ -65,14 +71,17 @@ func (m *Membership) expireRequests() {
 func (m *Membership) SelectChanges(parent *consensus.Node) []chain.RosterChange {
 	m.expireRequests()
 	m.hasNewRequest = false
-	var requests, otherChanges []chain.RosterChange
+	var requests, earlyJoins, otherChanges []chain.RosterChange
 	for _, kept := range m.requests {
-		if kept.Kind.HasMembers() {
+		if kept.isEarlyJoin {
+			earlyJoins = append(earlyJoins, kept.RosterChange)
+		} else if kept.Kind.HasMembers() {
 			requests = append(requests, kept.RosterChange)
 		} else if kept.Kind != chain.Activate || kept.receivedAt-kept.firstReceivedAt >= activationRepeatTime {
 			otherChanges = append(otherChanges, kept.RosterChange)
 		}
 	}
+	requests = append(requests, m.limitEarlyJoins(parent, earlyJoins)...)
 	effective, isSafe := m.tryChanges(parent, requests, m.listEvictions(m.step.Parameters.EvictionTimeout()))
 	if !isSafe {
 		effective = m.selectSafeChanges(parent, requests)

@@ -44,6 +44,9 @@ type Membership struct {
 	modeSince, askedAt time.Duration
 	// maxJoinHeight bounds the RequestHeight of every join of this node's name, also by an earlier process or key.
 	maxJoinHeight uint64
+	// earlyJoinHeight is the greatest RequestHeight of this engine's early joins, which may exceed its own height.
+	earlyJoinHeight uint64
+	earlyJoinAt     time.Duration
 	// hasLeft says that the remaining roster no longer needs this node's answers.
 	hasLeft bool
 
@@ -98,7 +101,7 @@ func (m *Membership) findLeaver() (leaver *roster.Member) {
 // That join may be in a packet, at a proposer or in a block that this node has not heard of.
 func (m *Membership) canJoinApply() bool {
 	state := m.chain.GetState()
-	return !state.Roster.IsStale(state.Height+1, chain.RosterChange{RequestHeight: min(m.maxJoinHeight, state.Height), Validator: m.step.Self})
+	return !state.Roster.IsStale(state.Height+1, chain.RosterChange{RequestHeight: min(max(m.maxJoinHeight, m.earlyJoinHeight), state.Height), Validator: m.step.Self})
 }
 
 // UpdateDeparture ends a drain once no join can apply, and a quorum of the new roster has accepted the
@@ -125,6 +128,7 @@ func (m *Membership) RequestChange() {
 	if m.gates.GetPhase() != readiness.Ready {
 		m.requestJoinThroughSpare()
 		m.requestLeaveFromBehind()
+		m.requestEarlyJoin()
 		return
 	}
 	change := chain.RosterChange{Kind: chain.Leave, RequestHeight: m.chain.GetState().Height, Validator: m.step.Self}
@@ -154,17 +158,21 @@ func (m *Membership) requestLeaveFromBehind() {
 	m.askedAt = m.step.Now
 	for slot := range roster.Slot(m.peers.GetRoster().SlotCount()) {
 		if m.peers.IsHeard(slot) && !m.peers.IsSelf(slot) {
-			m.sendChange(slot, chain.RosterChange{Kind: chain.Leave, RequestHeight: height, Validator: m.step.Self})
+			m.sendChange(m.peers.GetID(slot), message.KindChange, chain.RosterChange{Kind: chain.Leave, RequestHeight: height, Validator: m.step.Self})
 		}
 	}
 }
 
-func (m *Membership) sendChange(slot roster.Slot, change chain.RosterChange) {
-	m.step.SendPacket(m.peers.GetID(slot), message.KindChange, func(buffer []byte, _ int) []byte { return change.AppendEncoded(buffer) })
+func (m *Membership) sendChange(to chain.ValidatorID, kind message.Kind, change chain.RosterChange) {
+	m.step.SendPacket(to, kind, func(buffer []byte, _ int) []byte { return change.AppendEncoded(buffer) })
 }
 
 // SubmitChange sends change to the proposers once. The caller repeats it until a block applies it.
 func (m *Membership) SubmitChange(change chain.RosterChange) {
+	m.submitChange(change, message.KindChange)
+}
+
+func (m *Membership) submitChange(change chain.RosterChange, kind message.Kind) {
 	slots := m.peers.GetRoles().Proposers
 	// This node may pass over a proposer that the others still follow.
 	if slot, found := m.peers.GetRoster().FindSlot(m.chain.GetTip().GetHeader().Successor); found && !slices.Contains(slots, slot) {
@@ -175,9 +183,9 @@ func (m *Membership) SubmitChange(change chain.RosterChange) {
 	}
 	for _, slot := range slots {
 		if m.peers.IsSelf(slot) {
-			m.ReceiveChange(change)
+			m.keepRequest(change, kind)
 		} else {
-			m.sendChange(slot, change)
+			m.sendChange(m.peers.GetID(slot), kind, change)
 		}
 	}
 }

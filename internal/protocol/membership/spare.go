@@ -37,5 +37,7 @@ func (m *Membership) isBeingReplaced(old chain.Validator) bool {
 			return true
 		}
 	}
-	return isNamesake(m.step.Self) || slices.ContainsFunc(m.requests, func(kept request) bool { return kept.Kind == chain.Join && isNamesake(kept.Validator) })
+	return isNamesake(m.step.Self) || slices.ContainsFunc(m.requests, func(kept request) bool {
+		return kept.Kind == chain.Join && !kept.isEarlyJoin && isNamesake(kept.Validator)
+	})
 }

@@ -9,7 +9,7 @@
 //	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
 //	fetch      blockID(32) heldChunks(4)
 //	damage     nothing
-//	change     rosterChange
+//	change     rosterChange, and likewise an early join
 //	backers    hop(1) height(8) parent(32) kind(1) ballot(4) child(32) set
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
 //	verdict    stamp(8) build(8) count(4) transfer... in a request, and stamp(8) machine(8) tag(16) in its reply
@@ -60,6 +60,7 @@ const (
 	KindForgery
 	KindChunk
 	KindDamage
+	KindEarlyJoin
 )
 
 // IsBlock reports whether a stream message begins with a BlockPrefix. Any other is read like a datagram.

@@ -35,6 +35,12 @@ func (g *Gates) GetNetworkHead() (height uint64, epoch uint32) {
 	return g.getNetworkHeight(), max(g.requiredEpoch, uint32(g.epochClaims.getHighest().value))
 }
 
+// GetLeadingPeer returns the peer that claims the greatest accepted height, and that height, or 0 if none is ahead.
+func (g *Gates) GetLeadingPeer() (peer chain.ValidatorID, height uint64) {
+	highest := g.heightClaims.getHighest()
+	return highest.from, highest.value
+}
+
 func (g *Gates) getNetworkHeight() uint64 { return g.heightClaims.getHighest().value }
 
 // GetLag returns how long before now a peer first reported a height that is not yet durable here.

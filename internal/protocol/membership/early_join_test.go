@@ -1,0 +1,41 @@
+package membership_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/membership"
+	"rowena.example/snownet/internal/protocol/parttest"
+)
+
+func receiveEarlyJoin(members *membership.Membership, id chain.ValidatorID, name string) {
+	members.ReceiveEarlyJoin(1, chain.RosterChange{Kind: chain.Join, Validator: chain.Validator{ID: id, Name: name, Site: "site0"}})
+}
+
+func TestEarlyJoinsLeaveAtMostATwentiethUnconfirmed(t *testing.T) {
+	for _, test := range []struct{ rosterSize, liveCount, expectedCount int }{{100, 100, 5}, {100, 97, 2}, {100, 90, 0}, {19, 19, 0}} {
+		v := parttest.NewWithID(t, test.rosterSize, 2)
+		members := membership.New(v.Context, v.Chain, v.Peers, v.Gates)
+		v.PassTime(2*time.Second, test.liveCount)
+		for index := range 10 {
+			receiveEarlyJoin(members, chain.ValidatorID(1000+index), fmt.Sprint("new", index))
+		}
+		changes := members.SelectChanges(v.Chain.GetRoot())
+		require.Len(t, changes, test.expectedCount, "admitted with %d of %d live", test.liveCount, test.rosterSize)
+
+		block, _ := v.Chain.GetState().Build(v.Chain.GetRoot().Result, chain.Header{}, changes, nil)
+		require.Empty(t, members.SelectChanges(v.AttachBlock(block)), "the joins of an undecided block count")
+	}
+}
+
+func TestEarlyJoinRetiresNoKey(t *testing.T) {
+	v := parttest.New(t, 40)
+	members := membership.New(v.Context, v.Chain, v.Peers, v.Gates)
+	v.PassTime(2*time.Second, 40)
+	receiveEarlyJoin(members, 1000, "n7")
+	require.Empty(t, listKinds(v, members))
+}
