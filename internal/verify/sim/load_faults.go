@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // loadFault starts a fault, and returns the function that ends it.
@@ -20,6 +22,25 @@ var loadFaults = map[string]loadFault{
 		return c.resumeNodes
 	},
 	"proposer-machine": func(c *Cluster, _ *LoadOptions) func() { return c.failMachines(1, (*node).crash) },
+	"pause-proposer-machine": func(c *Cluster, _ *LoadOptions) func() {
+		c.failMachines(1, func(n *node) { n.paused = true })
+		return c.resumeNodes
+	},
+	// The first backup's machine runs at half speed from then on.
+	"slow-successor": func(c *Cluster, _ *LoadOptions) func() {
+		c.findNamedNode(func(status *engine.Status) string { return status.Backup }).machine.slowdown = 2
+		c.failMachines(1, func(n *node) { n.paused = true })
+		return c.resumeNodes
+	},
+	"site-cut": func(c *Cluster, _ *LoadOptions) func() {
+		site := c.findProposer().site
+		for _, n := range c.nodes {
+			if n.site == site {
+				n.side = 1
+			}
+		}
+		return c.joinSides
+	},
 	"pause-machines": func(c *Cluster, _ *LoadOptions) func() {
 		c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.paused = true })
 		return c.resumeNodes
@@ -117,10 +138,14 @@ func (c *Cluster) stallMachines() (undo func()) {
 // ListLoadFaults returns the values of LoadOptions.Fault.
 func ListLoadFaults() []string { return slices.Sorted(maps.Keys(loadFaults)) }
 
-// findProposer returns the proposer as the first serving node sees it, or else the first node.
 func (c *Cluster) findProposer() *node {
+	return c.findNamedNode(func(status *engine.Status) string { return status.Proposer })
+}
+
+// findNamedNode returns the node that the status of the first serving node names, or else the first node.
+func (c *Cluster) findNamedNode(getName func(*engine.Status) string) *node {
 	observer := c.nodes[max(0, slices.IndexFunc(c.nodes, (*node).isServing))]
-	return c.nodes[max(0, slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == observer.status.Proposer }))]
+	return c.nodes[max(0, slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == getName(&observer.status) }))]
 }
 
 func (c *Cluster) pauseNodes(count int) {
