@@ -42,10 +42,11 @@ type Demotion struct {
 
 type roleState struct {
 	// The roles were assigned for these values, unless isStale.
-	isStale        bool
-	term, nextTerm uint64
-	incumbent      chain.ValidatorID
-	rosterFrom     uint64
+	isStale            bool
+	term, nextTerm     uint64
+	incumbent          chain.ValidatorID
+	hasIncumbentFailed bool
+	rosterFrom         uint64
 	// current is for the height after the tip, and next for handoverBlocks later.
 	current, next proposer.Roles
 }
@@ -79,20 +80,20 @@ func (v *View) refreshRoles() {
 	height, incumbent := tip.Height+1, tip.GetHeader().Successor
 	// Once the height of an invalid block is decided, the chain says whether its proposer was replaced.
 	isInvalid := v.demotions[incumbent].Fault == Invalid && v.demotions[incumbent].Height > v.chain.GetRoot().Height
-	if slot, found := v.roster.FindSlot(incumbent); !found || !v.live[slot] && !v.IsSelf(slot) && v.isNextBlockLate() || isInvalid {
-		incumbent = 0
-	}
+	slot, isMember := v.roster.FindSlot(incumbent)
+	// A notice moves the routes at once, so the backlog reaches the backup while that waits for the fence. The fenced proposer itself may still hand over.
+	hasFailed := isMember && (isInvalid || !v.IsSelf(slot) && (v.IsFenced(incumbent) || !v.live[slot] && v.isNextBlockLate()))
 	termLength := proposer.GetTermLength(v.step.Parameters)
 	term, nextTerm, rosterFrom := height/termLength, (height+min(handoverBlocks, termLength-1))/termLength, v.roster.ListSpans(height)[0].From
-	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && rosterFrom == r.rosterFrom {
+	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && hasFailed == r.hasIncumbentFailed && rosterFrom == r.rosterFrom {
 		return
 	}
 	isNewTerm := r.current.Proposers == nil || nextTerm != r.nextTerm || term != r.term
 	if r.current.Proposers == nil || term != r.term {
 		v.findUnsuitable()
 	}
-	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable}
-	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, rosterFrom: rosterFrom}
+	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable, HasIncumbentFailed: hasFailed}
+	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, hasIncumbentFailed: hasFailed, rosterFrom: rosterFrom}
 	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding, placement)
 	if nextTerm != term {
 		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*termLength, v.step.Self, 0, v.getStanding, placement)

@@ -79,6 +79,8 @@ type Placement struct {
 	GetMachine func(roster.Slot) step.MachineID
 	// IsUnsuitable reports whether the validator should collect only if no other can. Nodes need not agree on it.
 	IsUnsuitable func(roster.Slot) bool
+	// HasIncumbentFailed gives the incumbent's role to its first backup, and moves each other backup up by one.
+	HasIncumbentFailed bool
 }
 
 func (p Placement) getMachine(slot roster.Slot) step.MachineID {
@@ -99,13 +101,24 @@ func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, 
 	}
 	roles := Roles{Rank: -1}
 	order := slices.Concat(byStanding[Fit], byStanding[Demoted])
-	if slot, found := members.FindSlot(incumbent); found && members.GetMember(slot).IsActive(height) {
+	slot, hasIncumbent := members.FindSlot(incumbent)
+	fitCount := len(byStanding[Fit])
+	if hasIncumbent = hasIncumbent && members.GetMember(slot).IsActive(height); hasIncumbent {
 		order = slices.Insert(slices.DeleteFunc(order, func(other roster.Slot) bool { return other == slot }), 0, slot)
+		if getStanding(slot) != Fit {
+			fitCount++
+		}
+	}
+	roleCount := genesis.Parameters.Proposers + maxBackups
+	fit := order[:min(len(order), max(fitCount, genesis.Parameters.Proposers))]
+	siteCount := spreadOver(fit, 1, roleCount, func(slot roster.Slot) string { return members.GetMember(slot).Site })
+	spreadOver(fit, siteCount, roleCount, placement.getMachine)
+	if hasIncumbent && placement.HasIncumbentFailed {
+		if order = order[1:]; getStanding(slot) != Suspected {
+			order = append(order, slot)
+		}
 	}
 	proposerCount := min(genesis.Parameters.Proposers, len(order))
-	fit := order[:min(len(order), max(len(byStanding[Fit]), proposerCount))]
-	siteCount := spreadOver(fit, 1, proposerCount+maxBackups, func(slot roster.Slot) string { return members.GetMember(slot).Site })
-	spreadOver(fit, siteCount, proposerCount+maxBackups, placement.getMachine)
 	roles.Proposers = slices.Clone(order[:proposerCount])
 	roles.Backups = slices.Clone(order[proposerCount:min(len(order), proposerCount+maxBackups)])
 	roles.assignCollectors(members, byStanding[Fit], self.Site, placement)
