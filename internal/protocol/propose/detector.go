@@ -60,6 +60,8 @@ type detector struct {
 	probedAt, backupsProbedAt time.Duration
 
 	lateness, updatedAt time.Duration
+	// silence is for how long the incumbent has left every probe unacknowledged.
+	silence time.Duration
 	// ownLateness is that of the node's own blocks while it proposes.
 	ownLateness time.Duration
 	// replacedAt is when the proposer last changed within a term, and promotedAt when the incumbent took a suspect's place.
@@ -74,7 +76,7 @@ func (p *Proposer) NoteAck(ack message.Ack) {
 	isAcknowledged := func(sent probe) bool { return sent.stamp == ack.Stamp }
 	d.backupProbes = slices.DeleteFunc(d.backupProbes, isAcknowledged)
 	if index := slices.IndexFunc(d.probes, isAcknowledged); index >= 0 {
-		d.probes[index].nextHeight = ack.NextHeight
+		d.probes[index].nextHeight, d.silence = ack.NextHeight, 0
 	}
 }
 
@@ -85,7 +87,7 @@ func (p *Proposer) updateDetector() {
 	elapsed := min(p.step.Now-d.updatedAt, timing.ProbeInterval/2)
 	p.updateLoadDelay()
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
-		d.incumbent, d.heldHeight, d.probes, d.ownLateness = incumbent, 0, nil, 0
+		d.incumbent, d.heldHeight, d.probes, d.silence, d.ownLateness = incumbent, 0, nil, 0, 0
 		if (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 {
 			d.replacedAt = p.step.Now
 		}
@@ -98,12 +100,13 @@ func (p *Proposer) updateDetector() {
 	}
 	p.updateOwnLateness()
 	if d.updatedAt = p.step.Now; d.tip != tip.ID {
-		d.tip, d.lateness = tip.ID, min(d.lateness, p.getMaxLateness()) // The backups' turns begin again at each height.
+		d.tip, d.silence, d.lateness = tip.ID, 0, min(d.lateness, p.getMaxLateness()) // The backups' turns begin again at each height.
 	}
 	if roles.Rank <= 0 || !p.gates.IsFit() || !p.peers.HasQuorum() {
-		d.probes, d.backupProbes, d.lateness = nil, nil, 0
+		d.probes, d.backupProbes, d.silence, d.lateness = nil, nil, 0, 0
 		return
 	}
+	p.updateSilence(elapsed)
 	p.probeProposer()
 	p.probeBackups()
 	deadline := min(p.getProbeDeadline(), p.getBlockDeadline())
@@ -111,6 +114,31 @@ func (p *Proposer) updateDetector() {
 	if p.step.AwaitDeadline(deadline) {
 		p.step.WakeAt(p.step.Now + timing.ProbeInterval/4)
 	}
+}
+
+// updateSilence shortens the wait for a proposer from which neither an acknowledgement nor a block comes. The
+// timeout of one probe allows for a busy core, but that acknowledges some.
+func (p *Proposer) updateSilence(elapsed time.Duration) {
+	d := &p.detector
+	if !slices.ContainsFunc(d.probes, func(sent probe) bool { return sent.nextHeight == 0 }) || p.hasBacklog() || p.isRacing() {
+		d.silence = 0
+		return
+	}
+	d.silence += elapsed
+	if p.step.WakeAt(p.step.Now + p.step.Timing.ProbeInterval/4); d.silence > p.getUsualTimeout()+p.getMaxLateness() {
+		d.lateness = max(d.lateness, p.getMaxLateness())
+	}
+}
+
+// getUsualTimeout returns the time in which most peers answer.
+func (p *Proposer) getUsualTimeout() time.Duration {
+	return p.peers.GetUsualRoundTrip() + p.step.Timing.TimeoutMargin
+}
+
+// hasSteadyLoad reports whether the tip is likely to be followed by work within the block interval.
+func (p *Proposer) hasSteadyLoad() bool {
+	tip := p.chain.GetTip()
+	return tip.Block != nil && len(tip.Block.Transfers) >= minSteadyTransfers
 }
 
 // updateOwnLateness applies the deadline for the next block to a node that proposes it.
@@ -122,8 +150,7 @@ func (p *Proposer) updateOwnLateness() {
 	dueAt := p.getBlockDueTime()
 	// Transfers that have waited in the sockets of a stalled process look new. So under a steady load the node must
 	// at least run when its block is due.
-	if steadyAt := max(tip.ArrivedAt, p.blockedAt) + p.peers.GetBlockInterval(); tip.Block != nil && len(tip.Block.Transfers) >= minSteadyTransfers &&
-		d.updatedAt < steadyAt && p.step.AwaitDeadline(steadyAt) {
+	if steadyAt := max(tip.ArrivedAt, p.blockedAt) + p.peers.GetBlockInterval(); p.hasSteadyLoad() && d.updatedAt < steadyAt && p.step.AwaitDeadline(steadyAt) {
 		dueAt = min(dueAt, steadyAt)
 	}
 	d.ownLateness = accumulateLateness(d.ownLateness, p.step.Now-d.updatedAt, p.step.Now-dueAt-p.step.Timing.TimeoutMargin, latenessDecay)
@@ -231,7 +258,7 @@ func (p *Proposer) isWatching() bool {
 	return peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || isInDoubt && slices.ContainsFunc(roles.Backups, p.peers.IsSelf)
 }
 
-// probeProposer offers after a new block, and in each ProbeInterval while the proposer is in doubt.
+// probeProposer offers after a new block, and in each ProbeInterval under load or while the proposer is in doubt.
 func (p *Proposer) probeProposer() {
 	d, tip := &p.detector, p.chain.GetTip()
 	d.probes = slices.DeleteFunc(d.probes, func(sent probe) bool {
@@ -240,7 +267,7 @@ func (p *Proposer) probeProposer() {
 	})
 	if !p.isWatching() {
 		d.probes = nil
-	} else if (d.offeredTip != tip.ID || len(d.probes) > 0 || d.lateness > 0) && p.step.AwaitDeadline(d.probedAt+p.step.Timing.ProbeInterval) {
+	} else if (d.offeredTip != tip.ID || p.hasSteadyLoad() || len(d.probes) > 0 || d.lateness > 0) && p.step.AwaitDeadline(d.probedAt+p.step.Timing.ProbeInterval) {
 		d.offeredTip, d.probedAt, d.probes = tip.ID, p.step.Now, append(d.probes, p.sendProbe(d.incumbent))
 	}
 }

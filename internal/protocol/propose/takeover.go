@@ -81,9 +81,13 @@ func (p *Proposer) getTakeoverTime(fenced chain.ValidatorID, rank int) time.Dura
 	if p.ownDemotion == demotion && p.haveBetterRanksFailed() {
 		rank = 1 // Nobody else would step in sooner.
 	} else if p.detector.incumbent != fenced {
-		rank++ // The fenced one is suspected, so the first backup has rank 0.
+		rank++ // The first backup has taken the role, and has rank 0.
 	}
-	return max(demotion.At+p.peers.GetAnswerTimeout(), p.blockedAt, p.detector.promotedAt) + p.getBackupDelay(rank)
+	fenceDelay := p.peers.GetAnswerTimeout()
+	if demotion.Fault == peers.Silent {
+		fenceDelay = min(fenceDelay, p.getUsualTimeout()) // No block is likely to be on its way.
+	}
+	return max(demotion.At+fenceDelay, p.blockedAt, p.detector.promotedAt) + p.getBackupDelay(rank)
 }
 
 // confirmTurn reports whether a proposal that isDue goes ahead. One that would replace the parent's
