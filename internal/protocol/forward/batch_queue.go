@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -171,6 +172,9 @@ func (f *Forwarder) refreshBatches(parent *consensus.Node) {
 		return !isAncestor
 	})
 	candidates, q.ready = slices.Concat(candidates, q.ready[overdueClass].batches, q.ready[recentClass].batches), [classCount]batchList{}
+	if f.isSoleProposer() { // After a takeover the oldest batches arrive last.
+		slices.SortStableFunc(candidates, func(a, b *queuedBatch) int { return cmp.Compare(a.bornAt, b.bornAt) })
+	}
 	var used []*queuedBatch
 	for _, batch := range candidates {
 		if slices.ContainsFunc(batch.Transfers, func(transfer chain.Transfer) bool {

@@ -47,6 +47,7 @@ type Forwarder struct {
 	batches       batchQueue
 	streams       streamList
 	delegation    delegation
+	gaps          blockGaps
 
 	datagramLimits datagramLimits
 
@@ -147,6 +148,7 @@ func getBlockTag(node *consensus.Node) uint64 { return binary.LittleEndian.Uint6
 // NoteChanges follows the chain.
 func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
+		f.noteBlockArrival(node)
 		if f.admission.noteBlock(node.GetHeader(), f.step.Now, f.peers.GetBlockInterval()); f.admission.isFull {
 			f.fullUntil, f.fullHeight = f.step.Now+mempool.OverdueAge, max(f.fullHeight, node.Height)
 		} else if node.Height >= f.fullHeight+drainingBlockCount {

@@ -56,6 +56,9 @@ func (f *Forwarder) awaitSeal() (flags chain.BlockFlags, hasEnded bool) {
 	if !box.seal.isSet {
 		box.seal = seal{isSet: true, awaitsBatch: f.isVerifying(), deadline: f.step.Now + timing.MaxSealWait}
 		box.seal.needsBatch = f.countUnflushed() > 0
+		if f.isTakingOverBacklog() {
+			box.seal.deadline = f.step.Now
+		}
 		f.requestVerification()
 	}
 	if flags = box.seal.flags; box.seal.needsBatch || box.seal.awaitsBatch {

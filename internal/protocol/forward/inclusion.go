@@ -87,7 +87,7 @@ func (f *Forwarder) checkEntries(l *link) {
 	}
 	// A node that has not yet executed a block for a whole interval cannot tell what the chain lacks.
 	isBehind := f.chain.HasUncheckedChild(tip) && now-tip.ArrivedAt > 2*f.peers.GetBlockInterval()
-	var omitted, late []*mempool.Entry
+	var omitted, delayed, late []*mempool.Entry
 	if l.budgetTipID != tip.ID || now-l.budgetSince >= f.peers.GetBlockInterval() {
 		l.budget, l.budgetTipID, l.budgetSince = gapBudget{}, tip.ID, now
 	}
@@ -119,11 +119,16 @@ func (f *Forwarder) checkEntries(l *link) {
 				route.PromisedHeight = tip.Height + 1
 			}
 			l.scheduleCheck(entry, route.CheckAt)
+		case f.hasCollectorFailed(l, entry):
+			late = append(late, entry)
 		case f.isCrowdedOut(l, entry):
 			route.PromisedHeight = 0
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		case isBehind || f.isQueuedAtCollector(l, entry):
 			route.PromisedHeight = 0
+			l.scheduleCheck(entry, now+f.peers.GetBlockInterval())
+		case f.isDelayedByGap(l, entry):
+			route.PromisedHeight, delayed = 0, append(delayed, entry)
 			l.scheduleCheck(entry, now+f.peers.GetBlockInterval())
 		default:
 			late = append(late, entry)
@@ -132,6 +137,9 @@ func (f *Forwarder) checkEntries(l *link) {
 	f.reportOmission(omitted, tip.GetHeader().Proposer)
 	f.resendLate(l, late)
 	if isPool {
+		if len(delayed) > 0 && f.isInGap() {
+			f.sendWindowOfCopies(delayed[:1], f.listWitnesses(delayed[0]))
+		}
 		f.updateWork()
 	}
 	if l.nextCheckAt != never {
@@ -173,10 +181,8 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 	var copied []chain.ValidatorID
 	if l == &f.pending && late[0].Route.To == f.step.Self.ID && !f.pool.Contains(late[0].Payment) {
 		copied = f.proposers // The node is its own collector, and has no other one to turn to.
-	} else if backups := f.peers.GetRoles().Backups; l == &f.pool {
-		for index := range min(peers.StandbyCount, len(backups)) {
-			copied = append(copied, f.peers.GetID(backups[(index+peers.StandbyCount*late[0].Route.ResendCount)%len(backups)]))
-		}
+	} else if l == &f.pool {
+		copied = f.listWitnesses(late[0])
 	}
 	f.sendWindowOfCopies(late, copied)
 	for _, entry := range late {
@@ -187,6 +193,15 @@ func (f *Forwarder) resendLate(l *link, late []*mempool.Entry) {
 		f.step.Counters.ResentTransfers++
 		l.Requeue(f.step.Now, entry)
 	}
+}
+
+// listWitnesses returns the backups that get a copy of a late entry.
+func (f *Forwarder) listWitnesses(entry *mempool.Entry) (ids []chain.ValidatorID) {
+	backups := f.peers.GetRoles().Backups
+	for index := range min(peers.StandbyCount, len(backups)) {
+		ids = append(ids, f.peers.GetID(backups[(index+peers.StandbyCount*entry.Route.ResendCount)%len(backups)]))
+	}
+	return ids
 }
 
 // requeuePool makes every pooled transfer wait that a child of parent could hold, perhaps after its predecessor.

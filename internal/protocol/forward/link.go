@@ -88,23 +88,6 @@ func (f *Forwarder) isProposer() bool { return f.peers.GetRoles().Rank == 0 }
 
 func (f *Forwarder) isSoleProposer() bool { return f.isProposer() && len(f.proposers) <= 1 }
 
-// followProposers sends the pool again if it has a new destination.
-func (f *Forwarder) followProposers() {
-	slots := f.peers.GetRoles().Proposers
-	if slices.EqualFunc(f.proposers, slots, func(id chain.ValidatorID, slot roster.Slot) bool { return id == f.peers.GetID(slot) }) {
-		return
-	}
-	f.proposers = f.proposers[:0]
-	for _, slot := range slots {
-		f.proposers = append(f.proposers, f.peers.GetID(slot))
-	}
-	f.pool.unacked, f.pool.unackedSince, f.pool.recentAt, f.pool.overdueAt, f.pool.nextSendAt = nil, 0, 0, 0, 0
-	f.dropStreams(f.peers.GetNextRoles())
-	f.resealBatches(func(*sealedBatch) bool { return true })
-	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !isSealed(route) }) // A sealed batch takes the new route.
-	f.relayBatches()
-}
-
 // findResponsive returns the first responsive peer in slots, starting at the index first.
 func (f *Forwarder) findResponsive(slots []roster.Slot, first int) (id chain.ValidatorID, found bool) {
 	for i := range slots {
@@ -179,7 +162,10 @@ func (f *Forwarder) choosePoolRoute() (to chain.ValidatorID, racers []chain.Vali
 		return f.step.Self.ID, nil
 	}
 	roles := f.peers.GetRoles()
-	to, found := f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
+	to, found := f.findStreamRoute()
+	if !found {
+		to, found = f.findResponsive(roles.Proposers, max(0, slices.IndexFunc(f.proposers, f.peers.IsLocal)))
+	}
 	if !found {
 		if to, found = f.findBackup(); !found {
 			to = f.proposers[max(0, slices.IndexFunc(f.proposers, func(id chain.ValidatorID) bool { return id != f.step.Self.ID }))]

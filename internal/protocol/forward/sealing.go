@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,9 @@ type sealedBatch struct {
 	// gathering is nil once the batch has all the verdicts that it will get.
 	gathering *verification.Gathering
 	verdicts  []chain.Verdict
-	// id is the BatchID of the entries that have not left the batch, and their Stamp until it is sent in the packet stamp.
+	// id is the BatchID of the entries that have not left the batch, and their Stamp until it is sent to a peer in the packet stamp.
 	id, stamp uint64
+	to        chain.ValidatorID
 	// bornAt is that of its youngest transfer.
 	bornAt, sentAt time.Duration
 }
@@ -87,6 +89,7 @@ func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
 		}
 		return true
 	})
+	slices.SortStableFunc(l.sealed, func(a, b *sealedBatch) int { return cmp.Compare(a.id, b.id) })
 }
 
 // sendSealed sends the batches that have their verdicts to one peer, which may be this node, and copies of them to others.
@@ -105,7 +108,7 @@ func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID)
 		if window := l.windows[sealed.class]; sealed.stamp != 0 && window != 0 && l.countUnacked(sealed.class) >= window {
 			return false
 		}
-		sealed.stamp = f.step.NewStamp()
+		sealed.to, sealed.stamp = to, f.step.NewStamp()
 		batch := message.Transfers{Stamp: sealed.stamp, IsBatch: true, Verdicts: sealed.verdicts, Transfers: sealed.transfers, Ages: make([]time.Duration, len(sealed.entries))}
 		var ownAck message.Ack
 		for index, entry := range sealed.entries {

@@ -44,6 +44,11 @@ func (l streamList) isOpen(peer chain.ValidatorID) bool {
 	return s != nil && s.isOpen
 }
 
+func (l streamList) hasFailed(peer chain.ValidatorID) bool {
+	s := l.find(peer)
+	return s != nil && s.hasFailed
+}
+
 func (l streamList) noteAck(stamp uint64) {
 	for _, s := range l {
 		if stamp == s.probeStamp {
@@ -114,7 +119,7 @@ func (f *Forwarder) dropStreams(next *proposer.Roles) {
 // none of them, so a race keeps to datagrams until all its streams are open, or it has a backlog.
 // Batches that need verdicts do not wait for a probe.
 func (f *Forwarder) usesStream(peer chain.ValidatorID) bool {
-	if s := f.streams.find(peer); f.verifier.IsOverBudget() && (s == nil || !s.hasFailed) {
+	if f.verifier.IsOverBudget() && !f.streams.hasFailed(peer) {
 		return true
 	}
 	_, hasOverdue := f.pool.HasWaiting(f.step.Now)

@@ -31,7 +31,7 @@ type Timing struct {
 	ProbeInterval, OfferLifetime time.Duration
 	// MaxLateness is the accumulated time past its deadlines from which a proposer has failed.
 	MaxLateness time.Duration
-	// A proposer hands over once its own blocks have accumulated MaxOwnLateness, unless it took over within MinTenure.
+	// A proposer hands over once its own blocks have accumulated MaxOwnLateness, unless another did so within MinTenure.
 	MaxOwnLateness, MinTenure time.Duration
 	// The deadlines for blocks allow for the delay that load causes, up to MaxLoadDelay. It halves in LoadHalfLife.
 	MaxLoadDelay, LoadHalfLife time.Duration
@@ -104,6 +104,8 @@ type Timing struct {
 	MaxQueueDelay time.Duration
 	// While blocks leave a backlog, an entry validator waits at least BacklogInclusionTimeout for a transfer to be in one.
 	BacklogInclusionTimeout time.Duration
+	// Above the signature budget, nothing is sent again for lack of a block while the next one is late by up to MaxTakeoverTime.
+	MaxTakeoverTime time.Duration
 }
 
 // DefaultTiming returns the Timing of every node.
@@ -146,7 +148,7 @@ func DefaultTiming() Timing {
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
 		MinCollectorSearchTime: 300 * time.Millisecond,
 		MaxSealWait:            80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
-		BacklogInclusionTimeout: time.Second,
+		BacklogInclusionTimeout: time.Second, MaxTakeoverTime: 700 * time.Millisecond,
 	}
 }
 

@@ -1,0 +1,99 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/mempool"
+)
+
+// Above the signature budget, the network has little capacity to spare for the backlog of a failed proposer. So the failure
+// must add no work: collectors go on sealing batches with verdicts, those only change their destination, and no holder
+// takes the gap for a loss. journal/takeover-at-the-peak.md has the measurements.
+
+// followProposers sends the pool again if it has a new destination. A backup keeps the batches that it has got already.
+func (f *Forwarder) followProposers() {
+	l, slots := &f.pool, f.peers.GetRoles().Proposers
+	if slices.EqualFunc(f.proposers, slots, func(id chain.ValidatorID, slot roster.Slot) bool { return id == f.peers.GetID(slot) }) {
+		return
+	}
+	f.proposers = f.proposers[:0]
+	for _, slot := range slots {
+		f.proposers = append(f.proposers, f.peers.GetID(slot))
+	}
+	f.dropStreams(f.peers.GetNextRoles())
+	f.resealBatches(func(batch *sealedBatch) bool {
+		return len(f.proposers) != 1 || batch.to != f.proposers[0] || batch.to == f.step.Self.ID || f.step.Now-batch.sentAt > mempool.OverdueAge/2
+	})
+	isDelivered := map[uint64]bool{}
+	for _, batch := range l.reusable {
+		isDelivered[batch.id], isDelivered[batch.stamp] = true, true
+	}
+	l.unacked = slices.DeleteFunc(l.unacked, func(sent packet) bool { return !isDelivered[sent.stamp] })
+	l.unackedSince, l.recentAt, l.overdueAt, l.nextSendAt = 0, 0, 0, 0
+	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !isSealed(route) && !isDelivered[route.BatchID] }) // A sealed batch takes the new route.
+	f.relayBatches()
+	f.batches.restartWaits(f.step.Now)
+}
+
+// restartWaits keeps the time that batches have waited at a backup from counting as the queue of the proposer that it becomes.
+func (q *batchQueue) restartWaits(now time.Duration) {
+	for _, batch := range slices.Concat(q.unverified[recentClass].batches, q.ready[recentClass].batches) {
+		batch.addedAt = now
+	}
+}
+
+// isTakingOverBacklog reports whether the node's next block replaces a failed proposer's, and has enough transfers without a wait for more.
+func (f *Forwarder) isTakingOverBacklog() bool {
+	return f.isSoleProposer() && f.chain.GetTip().GetHeader().Successor != f.step.Self.ID && f.batches.countReady() >= minRoom
+}
+
+// findStreamRoute returns a backup through which batches keep their verdicts, if the stream to a sole proposer has failed.
+func (f *Forwarder) findStreamRoute() (id chain.ValidatorID, found bool) {
+	if !f.verifier.IsOverBudget() || len(f.proposers) != 1 || !f.streams.hasFailed(f.proposers[0]) {
+		return 0, false
+	}
+	for _, slot := range listStandby(f.peers.GetRoles()) {
+		if id = f.peers.GetID(slot); id != f.step.Self.ID && f.peers.IsResponsive(id) && !f.streams.hasFailed(id) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// blockGaps follows the arrival of blocks.
+type blockGaps struct {
+	// The block at height arrived at arrivedAt. resumedAt is the arrival of the last one that followed a gap.
+	height               uint64
+	arrivedAt, resumedAt time.Duration
+}
+
+// isInGap reports whether the next block is late, but no later than a takeover makes it.
+func (f *Forwarder) isInGap() bool {
+	delay := f.step.Now - f.gaps.arrivedAt - f.peers.GetBlockInterval()
+	return f.verifier.IsOverBudget() && delay > f.peers.GetBlockInterval()/2 && delay < f.step.Timing.MaxTakeoverTime
+}
+
+func (f *Forwarder) noteBlockArrival(node *consensus.Node) {
+	if node.Height <= f.gaps.height {
+		return
+	}
+	if f.isInGap() && f.step.Now-f.gaps.arrivedAt > f.peers.GetBlockInterval()+f.step.Timing.MaxLateness {
+		f.gaps.resumedAt = f.step.Now
+	}
+	f.gaps.height, f.gaps.arrivedAt = node.Height, f.step.Now
+}
+
+// isDelayedByGap reports whether a gap between blocks explains why entry is in none.
+func (f *Forwarder) isDelayedByGap(l *link, entry *mempool.Entry) bool {
+	return f.isInGap() || entry.Route.SentAt < f.gaps.resumedAt && f.step.Now < f.gaps.resumedAt+f.getInclusionTimeout(l, entry)
+}
+
+// hasCollectorFailed reports whether entry was acknowledged by a collector that is now suspected.
+func (f *Forwarder) hasCollectorFailed(l *link, entry *mempool.Entry) bool {
+	slot, isMember := f.peers.GetRoster().FindSlot(entry.Route.To)
+	return l == &f.pending && f.peers.HasQuorum() && (!isMember || !f.peers.IsHeard(slot))
+}
