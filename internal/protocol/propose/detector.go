@@ -64,8 +64,8 @@ type detector struct {
 	silence time.Duration
 	// ownLateness is that of the node's own blocks while it proposes.
 	ownLateness time.Duration
-	// replacedAt is when the proposer last changed within a term, and promotedAt when the incumbent took a suspect's place.
-	replacedAt, promotedAt time.Duration
+	// handedOverAt is when a proposer last handed over within a term, and promotedAt when the incumbent replaced a failed one.
+	handedOverAt, promotedAt time.Duration
 	// loadDelay is the largest recent delay by which load has slowed this node's blocks, as of updatedAt.
 	loadDelay time.Duration
 }
@@ -88,8 +88,8 @@ func (p *Proposer) updateDetector() {
 	p.updateLoadDelay()
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
 		d.incumbent, d.heldHeight, d.probes, d.silence, d.ownLateness = incumbent, 0, nil, 0, 0
-		if (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 {
-			d.replacedAt = p.step.Now
+		if header := tip.GetHeader(); (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 && incumbent == header.Successor && incumbent != header.Proposer {
+			d.handedOverAt = p.step.Now
 		}
 		// One that takes the place of a suspect gets its full time, unless it has failed a probe too.
 		if incumbent == tip.GetHeader().Successor {

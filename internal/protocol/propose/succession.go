@@ -98,8 +98,9 @@ func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 }
 
 // isBehind reports whether the node proposes, and lacks the CPU for it. It then hands over before a backup demotes it.
+// A backup that has taken over was not chosen for its load, and so may do that at once.
 func (p *Proposer) isBehind() bool {
-	return p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.replacedAt+p.step.Timing.MinTenure
+	return p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
 }
 
 // setSuccession says in header whether the block is owned, and who may own its child.
