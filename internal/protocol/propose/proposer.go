@@ -155,7 +155,11 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 		Proposer: p.step.Self.ID, Process: p.step.Process, Position: p.getPosition(parent.Height + 1), SnapshotHash: snapshotHash,
 		TimeMs: p.step.ReadWallClock().UnixMilli(), IntervalMs: p.getIntervalMs(parent),
 	}
-	selection, isReady := p.forwarder.SelectTransfers(parent, p.getTargetSize(), p.getSizeLimit())
+	sizeLimit := p.getSizeLimit()
+	if !p.isRacing() && !p.ownsChildOf(parent) {
+		sizeLimit = min(sizeLimit, minSizeLimit) // A takeover's first block needs a ballot, and must arrive before the next backup's turn.
+	}
+	selection, isReady := p.forwarder.SelectTransfers(parent, min(p.getTargetSize(), sizeLimit), sizeLimit)
 	if !isReady {
 		return
 	}
