@@ -18,6 +18,8 @@ const (
 	CodeTooLarge         = "too_large"          // 413
 	CodeUnknownAccount   = "unknown_account"    // 422 in a transfer, 404 in a read
 	CodeBadSignature     = "bad_signature"      // 422
+	CodeKeyReplaced      = "key_replaced"       // 422
+	CodeInvalidKey       = "invalid_key"        // 422
 	CodePoolFull         = "pool_full"          // 429
 	CodeOverloaded       = "overloaded"         // 429
 	CodeInternal         = "internal"           // 500

@@ -13,6 +13,7 @@ import (
 var invalidTransferStatuses = map[string]int{
 	CodeMalformed: http.StatusBadRequest, CodeOverflow: http.StatusBadRequest,
 	CodeUnknownAccount: http.StatusUnprocessableEntity, CodeBadSignature: http.StatusUnprocessableEntity,
+	CodeKeyReplaced: http.StatusUnprocessableEntity, CodeInvalidKey: http.StatusUnprocessableEntity,
 }
 
 // nodeIdentity is the same for all streams and endpoints that lead to one node.
@@ -28,7 +29,7 @@ func (p *Pool) recordInvalid(s *stream, entry *submission, answer *Answer, now t
 	switch {
 	case len(entry.unansweredAt) > 0, p.isDiscovering && !p.options.FixedEndpoints, 2*len(entry.invalidAt) <= p.countNodes():
 		return false
-	case entry.countUnrefusedSends() > 0:
+	case entry.countUnrefusedSends() > 0 && answer.Reason != CodeKeyReplaced: // That refusal covers every copy of the signature.
 		answer.Result, answer.Err = Result{}, fmt.Errorf("%w: node %s answered %q", ErrOutcomeUnknown, s.node.Name, answer.Message)
 	default:
 		answer.Err = &Error{StatusCode: invalidTransferStatuses[answer.Reason], Code: answer.Reason, Message: answer.Message, AcceptedHeight: answer.AcceptedHeight}

@@ -35,8 +35,9 @@ type StatementPage struct {
 type StatementTransfer struct {
 	ID string `json:"id"`
 	Payment
+	Kind       string `json:"kind,omitempty" enum:"open_account,set_key" doc:"Absent for a transfer. The to of an accepted opening is the new account, and that of any other account change its from."`
 	Status     string `json:"status" enum:"accepted,rejected"`
-	Reason     string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired"`
+	Reason     string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired,account_limit,key_pending,key_reused,key_limit"`
 	Height     uint64 `json:"height"`
 	Index      int    `json:"index" doc:"Position among the transfers of its block, from 0."`
 	TimeUnixMs int64  `json:"time_unix_ms,omitempty" doc:"That of its block."`

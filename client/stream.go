@@ -228,6 +228,9 @@ func appendTransferLine(line []byte, transfer *Transfer) []byte {
 	if transfer.Reference != 0 {
 		line = strconv.AppendUint(append(line, `","reference":"`...), transfer.Reference, 10)
 	}
+	if !transfer.PublicKey.IsZero() {
+		line = append(append(line, `","public_key":"`...), transfer.PublicKey.String()...)
+	}
 	line = append(hex.AppendEncode(append(line, `","signature":"`...), transfer.Signature[:]), '"')
 	if transfer.AgeMs > 0 {
 		line = strconv.AppendUint(append(line, `,"age_ms":`...), transfer.AgeMs, 10)

@@ -23,6 +23,8 @@ type Payment struct {
 	Amount    uint64 `json:"amount,string" doc:"Minor units, as a decimal string below 2^64."`
 	Nonce     uint64 `json:"nonce,string" doc:"Single-use number of the paying account, as a decimal string below 2^64."`
 	Reference uint64 `json:"reference,string,omitzero" doc:"Optional signed number that is part of the transfer's identity, as a decimal string below 2^64. 0 means none."`
+	// PublicKey is set only by NewOpening and NewKeyReplacement.
+	PublicKey PublicKey `json:"public_key,omitzero" doc:"Only in an opening or a key replacement: the new Ed25519 key, as 64 hexadecimal digits."`
 }
 
 // Transfer is a Payment signed by the key of its From account.
@@ -124,10 +126,12 @@ type Result struct {
 	ID             string `json:"id,omitempty" doc:"Transfer ID. Absent only for an invalid line of a stream."`
 	Status         string `json:"status" enum:"pending,accepted,rejected,pruned,refused"`
 	Height         uint64 `json:"height,omitempty" doc:"Height of the block that decided the transfer."`
-	Reason         string `json:"reason,omitempty" doc:"If rejected: insufficient_funds, nonce_conflict or nonce_expired. If pending: awaiting_earlier_nonces, or unavailable if the node may have dropped the transfer. If refused: an error code."`
+	Reason         string `json:"reason,omitempty" doc:"If rejected: insufficient_funds, nonce_conflict, nonce_expired, account_limit, key_pending, key_reused or key_limit. If pending: awaiting_earlier_nonces, awaiting_key, or unavailable if the node may have dropped the transfer. If refused: an error code."`
 	AlreadyKnown   bool   `json:"already_known,omitempty" doc:"True if this same transfer was pending at the node, or decided, before this submission. The submission then pays nothing more."`
 	WinnerID       string `json:"winner_id,omitempty" doc:"For nonce_conflict, the ID of the transfer that used the nonce."`
-	Message        string `json:"message,omitempty" doc:"If refused, or pending with a reason, the cause in English."`
+	Message        string `json:"message,omitempty" doc:"If refused, pending with a reason, or rejected by a rule for account changes, the cause in English."`
+	Account        uint32 `json:"account,omitempty" doc:"For an accepted opening, the index of the new account."`
+	KeyHeight      uint64 `json:"key_height,omitempty" doc:"For an accepted opening or key replacement, the first height at which the key is in force."`
 	AcceptedHeight uint64 `json:"accepted_height"`
 	ChainView
 }

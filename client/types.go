@@ -6,6 +6,9 @@ type Account struct {
 	Balance        uint64 `json:"balance,string"`
 	NextNonce      uint64 `json:"next_nonce,string" doc:"The highest used nonce plus one, or 0. It ignores pending transfers."`
 	PublicKey      string `json:"public_key" doc:"Ed25519 public key, in hexadecimal."`
+	KeyHeight      uint64 `json:"key_height,omitempty" doc:"The first height at which public_key is in force. Absent for a key of the genesis."`
+	NextPublicKey  string `json:"next_public_key,omitempty" doc:"The key that replaces public_key from next_key_height on, if one is pending."`
+	NextKeyHeight  uint64 `json:"next_key_height,omitempty"`
 	AcceptedHeight uint64 `json:"accepted_height"`
 	ChainView
 }
@@ -15,6 +18,7 @@ type AccountPage struct {
 	From           uint32   `json:"from" doc:"Index of the first account."`
 	Balances       []string `json:"balances" doc:"Decimal strings, one for each account."`
 	NextNonces     []string `json:"next_nonces" doc:"Decimal strings, one for each account."`
+	AccountCount   int      `json:"account_count" doc:"The number of all accounts at accepted_height."`
 	AcceptedHeight uint64   `json:"accepted_height"`
 	ChainView
 }
@@ -58,10 +62,12 @@ type Block struct {
 // If it does, it moves nothing, and appears there as rejected with ReasonNonceConflict.
 type BlockTransfer struct {
 	Payment
+	Kind   string `json:"kind,omitempty" enum:"open_account,set_key" doc:"Absent for a transfer. The to of an accepted opening is the new account, and that of any other account change its from."`
 	Status string `json:"status" enum:"accepted,rejected"`
-	Reason string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired"`
+	Reason string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired,account_limit,key_pending,key_reused,key_limit"`
 	// Signature is set only by GetSignedBlock.
 	Signature *Signature `json:"signature,omitempty" doc:"Present only with signatures=true."`
+	SenderKey PublicKey  `json:"sender_key,omitzero" doc:"With signatures=true, the key that verifies the signature, unless it is the sender's genesis key."`
 }
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.
@@ -75,12 +81,14 @@ type RosterChange struct {
 
 // Network describes the network that a node belongs to.
 type Network struct {
-	GenesisHash    string     `json:"genesis_hash" doc:"In hexadecimal. Signatures cover its first 16 bytes."`
-	AccountCount   int        `json:"account_count"`
-	Supply         uint64     `json:"supply,string" doc:"Sum of the opening balances."`
-	Parameters     Parameters `json:"parameters"`
-	Endpoints      []Endpoint `json:"endpoints" doc:"Some nodes that this node considers live."`
-	AcceptedHeight uint64     `json:"accepted_height"`
+	GenesisHash         string     `json:"genesis_hash" doc:"In hexadecimal. Signatures cover its first 16 bytes."`
+	AccountCount        int        `json:"account_count" doc:"Includes the opened accounts."`
+	GenesisAccountCount int        `json:"genesis_account_count"`
+	MaxAccountCount     int        `json:"max_account_count" doc:"Further openings are rejected with account_limit."`
+	Supply              uint64     `json:"supply,string" doc:"Sum of the opening balances."`
+	Parameters          Parameters `json:"parameters"`
+	Endpoints           []Endpoint `json:"endpoints" doc:"Some nodes that this node considers live."`
+	AcceptedHeight      uint64     `json:"accepted_height"`
 	ChainView
 }
 

@@ -7,7 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// MaxBlockTransfers is the greatest Parameters.BlockTransfers. Such a block has 2.4 MB, and fits in one peer message.
+// MaxBlockTransfers is the greatest Parameters.BlockTransfers. Such a block has 2.2 to 4.3 MB, and fits in one peer message.
 const MaxBlockTransfers = 24576
 
 // Block is a header, then a count and the roster changes, then a count and the transactions. From Format1

@@ -11,7 +11,7 @@ import (
 
 func buildTestBlock(rules RuleVersion) *Block {
 	change := RosterChange{Kind: Join, RequestHeight: 3, Validator: Validator{ID: 9, Name: "n9", Site: "site0"}}
-	transfer := Transfer{Payment{From: 1, To: 2, Amount: 10, Nonce: math.MaxUint64}, [64]byte{7}}
+	transfer := Transfer{Payment: Payment{From: 1, To: 2, Amount: 10, Nonce: math.MaxUint64}, Signature: [64]byte{7}}
 	header, changes := Header{Rules: rules, Height: 5, Epoch: 1, Proposer: 2, Position: 3, Parent: Hash{4}, Digest: Hash{5}}, []RosterChange{change}
 	if header.HasResult() {
 		header.OutcomesHash, header.TimeMs, header.Flags, header.Process = Hash{6}, -7, 8, 9

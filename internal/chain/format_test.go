@@ -22,7 +22,7 @@ func buildFormat1Block(rules RuleVersion) *Block {
 		RosterChange{Kind: RemoveArchive, Validator: requester, Archive: archive},
 		RosterChange{Kind: Discard, Validator: requester, Heights: HeightRange{First: 1, Last: 2}},
 		RosterChange{Kind: RecordSpans, Validator: requester, Spans: &SpanRecord{BaseID: Hash{3}, FirstHeight: 1, Hashes: []Hash{{4}, {5}}}},
-	), append([]Transfer{{Payment{From: 3, Nonce: 4, Reference: math.MaxUint64}, [64]byte{8}}}, old.Transfers...))
+	), append([]Transfer{{Payment: Payment{From: 3, Nonce: 4, Reference: math.MaxUint64}, Signature: [64]byte{8}}}, old.Transfers...))
 }
 
 func TestFormat1BlockSurvivesEncodingUnderEveryRuleVersion(t *testing.T) {
@@ -48,7 +48,7 @@ func TestTransactionHasOneEncoding(t *testing.T) {
 	for expected, prefix := range map[string][]byte{
 		"has reference 0":           {byte(referencedTransferTag), 0, 0, 0, 0, 0, 0, 0, 0},
 		"unknown transaction tag 0": {0},
-		"unknown transaction tag 3": {3},
+		"unknown transaction tag 5": append([]byte{5}, make([]byte, referenceSize+PublicKeySize)...),
 	} {
 		reader := wire.NewReader(slices.Concat([]byte{0, 0, 0, 1}, prefix, make([]byte, TransferSize)))
 		ReadTransfers(&reader)
@@ -82,7 +82,7 @@ func TestEncodedNonceUseIsFoundInEveryFormat(t *testing.T) {
 			use, isFound, err := FindEncodedNonceUse(block.Bytes(), outcomes, transfer.NonceKey())
 			require.NoError(t, err)
 			require.True(t, isFound)
-			require.Equal(t, NonceUse{transfer.Payment, block.Height, Accepted}, use)
+			require.Equal(t, NonceUse{transfer.Payment, block.Height, Accepted, 0}, use)
 		}
 		_, _, err := FindEncodedNonceUse(block.Bytes()[:len(block.Bytes())-1], outcomes, NonceKey{})
 		require.ErrorContains(t, err, "truncated")

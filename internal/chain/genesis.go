@@ -113,6 +113,9 @@ func (g *Genesis) validate() error {
 // Bytes returns the contents of GenesisFileName, which the caller must not modify.
 func (g *Genesis) Bytes() []byte { return g.encoded }
 
+// GetMaxAccountCount returns the limit on the accounts of the genesis and the opened ones together.
+func (g *Genesis) GetMaxAccountCount() int { return g.AccountCount + g.Parameters.OpenedAccounts }
+
 // VerifyAccounts checks that accounts is the table that g commits to.
 func (g *Genesis) VerifyAccounts(accounts Accounts) error {
 	return g.VerifyAccountsHash(ComputeHash(accounts))

@@ -1,15 +1,14 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"rowena.example/snownet/internal/chain/wire"
 )
 
 // ScanPayments calls visit for each transfer of an encoded block, given one byte for each outcome, until visit returns
-// false. It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
-func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, payment Payment, outcome Outcome) bool) (Header, error) {
+// false. Only a use whose Outcome.UsesNonce is the one of its nonce. It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
+func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, use NonceUse) bool) (Header, error) {
 	header, _, err := DecodeHeader(encodedBlock)
 	if err != nil {
 		return header, err
@@ -26,15 +25,18 @@ func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, payment P
 		return header, err
 	}
 	for index, outcome := range outcomes {
-		fieldsOffset := getFieldsOffset(header.Format, transactions)
+		use, tag, fieldsOffset := NonceUse{Height: header.Height, Outcome: Outcome(outcome)}, transferTag, 0
+		if header.Format >= Format1 && len(transactions) > 0 {
+			tag = transactionTag(transactions[0])
+			fieldsOffset = tag.getPrefixSize()
+		}
 		if len(transactions) < fieldsOffset+TransferSize {
 			return header, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
 		}
-		var reference uint64
-		if fieldsOffset > referenceSize {
-			reference = binary.BigEndian.Uint64(transactions[fieldsOffset-referenceSize:])
+		if use.Payment.setFields(transactions[fieldsOffset:]); tag != transferTag {
+			use.OpenedAccount = use.Payment.applyPrefix(tag, transactions[:fieldsOffset])
 		}
-		if !visit(index, decodePayment(transactions[fieldsOffset:], reference), Outcome(outcome)) {
+		if !visit(index, use) {
 			break
 		}
 		transactions = transactions[fieldsOffset+TransferSize:]
@@ -44,14 +46,11 @@ func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, payment P
 
 // FindEncodedNonceUse returns the use of key among the inputs of ScanPayments.
 func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use NonceUse, isFound bool, err error) {
-	header, err := ScanPayments(encodedBlock, outcomes, func(_ int, payment Payment, outcome Outcome) bool {
-		if isFound = payment.NonceKey() == key && outcome.UsesNonce(); isFound {
-			use = NonceUse{Payment: payment, Outcome: outcome}
+	_, err = ScanPayments(encodedBlock, outcomes, func(_ int, scanned NonceUse) bool {
+		if isFound = scanned.Payment.NonceKey() == key && scanned.Outcome.UsesNonce(); isFound {
+			use = scanned
 		}
 		return !isFound
 	})
-	if isFound {
-		use.Height = header.Height
-	}
 	return use, isFound, err
 }

@@ -5,7 +5,7 @@ import "fmt"
 // Outcome is the result of executing one transfer of a block. Its values are stored on disk.
 type Outcome uint8
 
-// The first transfer to use a nonce is Accepted or InsufficientFunds. The others change no state.
+// The first transfer to use a nonce is Accepted, or rejected with no other effect. The others change no state.
 const (
 	Accepted Outcome = iota + 1
 	InsufficientFunds
@@ -15,10 +15,22 @@ const (
 	// NonceWaiting is a nonce that cannot be used yet. It is not final and never stored: a block
 	// that holds such a transfer is invalid.
 	NonceWaiting
+	// AccountLimit rejects an opening once Parameters.OpenedAccounts accounts have been opened.
+	AccountLimit
+	// KeyPending rejects a key replacement while the account's previous one is not yet in force, KeyReused one with
+	// a key that the account has had, and KeyLimit one beyond the number that the account may make.
+	KeyPending
+	KeyReused
+	KeyLimit
+
+	// MaxOutcome is the highest Outcome.
+	MaxOutcome = KeyLimit
 )
 
 // UsesNonce reports whether a transfer with this outcome is the winner of its nonce.
-func (o Outcome) UsesNonce() bool { return o == Accepted || o == InsufficientFunds }
+func (o Outcome) UsesNonce() bool {
+	return o == Accepted || o == InsufficientFunds || AccountLimit <= o && o <= MaxOutcome
+}
 
 // ExecutedBlock is a block with the outcome of each of its transfers.
 type ExecutedBlock struct {
@@ -53,4 +65,14 @@ type NonceUse struct {
 	Payment Payment
 	Height  uint64
 	Outcome Outcome
+	// OpenedAccount is that of the Transfer.
+	OpenedAccount uint32 `json:",omitzero"`
+}
+
+// GetReceiver is Payment.GetReceiver.
+func (u *NonceUse) GetReceiver() uint32 { return u.Payment.GetReceiver(u.OpenedAccount) }
+
+// GetNonceUse describes the transfer at index. It is the use of its nonce only if its Outcome.UsesNonce.
+func (b ExecutedBlock) GetNonceUse(index int) NonceUse {
+	return NonceUse{b.Transfers[index].Payment, b.Height, b.Outcomes[index], b.Transfers[index].OpenedAccount}
 }

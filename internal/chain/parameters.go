@@ -52,6 +52,9 @@ const ForgetfulShare = 0.10
 // DefaultBlockTransfers is the default of Parameters.BlockTransfers, and MinBlockTransfers its least value.
 const DefaultBlockTransfers, MinBlockTransfers = 16384, 1024
 
+// MaxOpenedAccounts is the default and the greatest value of Parameters.OpenedAccounts.
+const MaxOpenedAccounts = 1_000_000
+
 // DefaultSignatureBudget leaves room for bursts at 5,000 transfers a second. See journal/signature-verdicts.md.
 const DefaultSignatureBudget = 7000
 
@@ -77,6 +80,8 @@ type Parameters struct {
 	ShortTerms bool `json:"short_terms,omitempty"`
 	// BlockTransfers caps the transfers of one block. It is absent from the genesis files of releases 1 to 3. See Upgrade.
 	BlockTransfers int `json:"max_block_transfers,omitempty"`
+	// OpenedAccounts caps the accounts that transactions open. Upgrade replaces 0 by MaxOpenedAccounts.
+	OpenedAccounts int `json:"max_opened_accounts,omitempty"`
 	// Verify applies to each validator that sets no mode of its own. It is absent from the genesis files of releases 1 to 3. See Upgrade.
 	Verify Verification `json:"verify,omitempty"`
 	// SignatureBudget is the most signatures a second for which each validator verifies whole blocks.
@@ -113,7 +118,7 @@ func (p Parameters) Upgrade() Parameters {
 		p.Consensus = Locking
 	}
 	p.Verify, p.SignatureBudget = cmp.Or(p.Verify, VerifyAll), cmp.Or(p.SignatureBudget, DefaultSignatureBudget)
-	p.BlockTransfers = cmp.Or(p.BlockTransfers, DefaultBlockTransfers)
+	p.BlockTransfers, p.OpenedAccounts = cmp.Or(p.BlockTransfers, DefaultBlockTransfers), cmp.Or(p.OpenedAccounts, MaxOpenedAccounts)
 	return p
 }
 
@@ -144,6 +149,7 @@ func (p Parameters) Validate() error {
 		"block transfers %d must satisfy %d <= transfers <= %d", p.BlockTransfers, MinBlockTransfers, MaxBlockTransfers)
 	require(p.Verify == VerifyBudgeted || p.Verify == VerifyAll, "verify %q must be %q or %q", p.Verify, VerifyBudgeted, VerifyAll)
 	require(p.SignatureBudget >= 1, "signature budget %d must be at least 1 a second", p.SignatureBudget)
+	require(p.OpenedAccounts >= 0 && p.OpenedAccounts <= MaxOpenedAccounts, "opened accounts %d must satisfy 1 <= accounts <= %d", p.OpenedAccounts, MaxOpenedAccounts)
 	require(p.Depth >= 4 && p.Depth <= 64, "depth %d must satisfy 4 <= depth <= 64", p.Depth)
 	require(p.SnapshotInterval > 2*p.Depth, "snapshot interval %d must exceed 2*depth = %d", p.SnapshotInterval, 2*p.Depth)
 	if step := p.GetSnapshotStep(); p.SnapshotStep != 0 || p.ExtraSnapshotDelay != 0 {

@@ -19,6 +19,8 @@ type StatementEntry struct {
 	Location
 	Payment
 	Outcome Outcome
+	// OpenedAccount is that of the Transfer.
+	OpenedAccount uint32
 	// TimeMs is that of the block's Header.
 	TimeMs int64
 }
@@ -49,14 +51,14 @@ func (s *Statement) SkipTo(height uint64) {
 // AddEncodedBlock adds the entries of the block at Next.Height, given as for ScanPayments. After an error s is unchanged.
 func (s *Statement) AddEncodedBlock(encodedBlock, outcomes []byte) error {
 	entries, next := s.Entries, Location{Height: s.Next.Height + 1}
-	header, err := ScanPayments(encodedBlock, outcomes, func(index int, payment Payment, outcome Outcome) bool {
-		if payment.From != s.Account && payment.To != s.Account || index < s.Next.Index {
+	header, err := ScanPayments(encodedBlock, outcomes, func(index int, use NonceUse) bool {
+		if use.Payment.From != s.Account && use.GetReceiver() != s.Account || index < s.Next.Index {
 			return true
 		} else if len(entries) >= s.Limit {
 			next = Location{s.Next.Height, index}
 			return false
 		}
-		entries = append(entries, StatementEntry{Location: Location{s.Next.Height, index}, Payment: payment, Outcome: outcome})
+		entries = append(entries, StatementEntry{Location: Location{s.Next.Height, index}, Payment: use.Payment, Outcome: use.Outcome, OpenedAccount: use.OpenedAccount})
 		return true
 	})
 	if err != nil {

@@ -11,27 +11,60 @@ import (
 //
 //	transferTag            from(4) to(4) amount(8) nonce(8) signature(64)
 //	referencedTransferTag  reference(8), which is not 0, and the same fields
+//	openingTag             reference(8) publicKey(32) and the same fields, with Transfer.OpenedAccount for to
+//	keyReplacementTag      reference(8) publicKey(32) and the same fields
+//
+// If the tag has senderKeyFlag, Transfer.SenderKey precedes those fields.
 type transactionTag uint8
 
 const (
 	transferTag transactionTag = iota + 1
 	referencedTransferTag
+	openingTag
+	keyReplacementTag
+
+	senderKeyFlag transactionTag = 0x80
 )
 
 const (
-	// TransferSize is the encoded size of a Transfer without its tag and its reference.
+	// TransferSize is the encoded size of a Transfer without its tag, its reference and its keys.
 	TransferSize = paymentSize + 64
-	// MaxTransferSize is the encoded size of a Transfer with both.
-	MaxTransferSize = 1 + referenceSize + TransferSize
+	// ReferencedTransferSize is the encoded size of a Transfer with its tag and a reference, and MaxTransferSize that with both keys too.
+	ReferencedTransferSize = 1 + referenceSize + TransferSize
+	MaxTransferSize        = ReferencedTransferSize + 2*PublicKeySize
 )
 
-// GetEncodedSize returns the number of bytes that AppendTransfers appends for t.
-func (t *Transfer) GetEncodedSize() int {
-	if t.Reference == 0 {
-		return MaxTransferSize - referenceSize
+func (t *Transfer) getTag() (tag transactionTag) {
+	if !t.SenderKey.IsZero() {
+		tag = senderKeyFlag
 	}
-	return MaxTransferSize
+	switch {
+	case t.PublicKey.IsZero() && t.Reference == 0:
+		return tag | transferTag
+	case t.PublicKey.IsZero():
+		return tag | referencedTransferTag
+	case t.To == NewAccount:
+		return tag | openingTag
+	}
+	return tag | keyReplacementTag
 }
+
+// getPrefixSize returns the number of bytes before the four fields, the tag included.
+func (tag transactionTag) getPrefixSize() int {
+	size := 1
+	if tag&senderKeyFlag != 0 {
+		size += PublicKeySize
+	}
+	if tag &^= senderKeyFlag; tag >= openingTag {
+		return size + referenceSize + PublicKeySize
+	} else if tag == referencedTransferTag {
+		return size + referenceSize
+	}
+	return size
+}
+
+// GetEncodedSize returns the number of bytes that AppendTransfers appends for t.
+func (t *Transfer) GetEncodedSize() int { return t.getTag().getPrefixSize() + TransferSize }
 
 // AppendTransfers appends a four-byte count and each transfer as a tagged transaction.
 func AppendTransfers(buffer []byte, transfers []Transfer) []byte {
@@ -42,16 +75,21 @@ func appendTransfers(buffer []byte, format FormatVersion, transfers []Transfer) 
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(transfers)))
 	for i := range transfers {
 		transfer := &transfers[i]
-		switch {
-		case format < transfer.GetMinFormat():
-			panic("chain: a block of format 0 cannot hold a transfer with a reference")
-		case format == Format0:
-		case transfer.Reference == 0:
-			buffer = append(buffer, byte(transferTag))
-		default:
-			buffer = binary.BigEndian.AppendUint64(append(buffer, byte(referencedTransferTag)), transfer.Reference)
+		tag := transfer.getTag()
+		if format == Format0 && tag != transferTag {
+			panic("chain: a block of format 0 cannot hold a transfer with a reference or a key")
+		} else if format > Format0 {
+			buffer = append(buffer, byte(tag))
 		}
-		buffer = append(transfer.appendFields(buffer), transfer.Signature[:]...)
+		if tag != transferTag {
+			if buffer = transfer.SenderKey.AppendEncoded(buffer); tag&^senderKeyFlag != transferTag {
+				buffer = transfer.PublicKey.AppendEncoded(binary.BigEndian.AppendUint64(buffer, transfer.Reference))
+			}
+		}
+		if buffer = transfer.appendFields(buffer); tag&^senderKeyFlag == openingTag {
+			binary.BigEndian.PutUint32(buffer[len(buffer)-paymentSize+4:], transfer.OpenedAccount)
+		}
+		buffer = append(buffer, transfer.Signature[:]...)
 	}
 	return buffer
 }
@@ -62,42 +100,46 @@ func ReadTransfers(reader *wire.Reader) []Transfer { return readTransfers(reader
 func readTransfers(reader *wire.Reader, format FormatVersion) []Transfer {
 	transfers := make([]Transfer, reader.ReadCount(TransferSize))
 	for i := range transfers {
-		payment, signature := readTransfer(reader, format)
-		transfers[i].Payment = payment
-		copy(transfers[i].Signature[:], signature)
+		transfer, tag := &transfers[i], transferTag
+		if format >= Format1 {
+			tag = transactionTag(reader.ReadUint8())
+		}
+		prefixSize := tag.getPrefixSize() - 1
+		data := reader.ReadBytes(prefixSize + TransferSize)
+		if data == nil {
+			break
+		}
+		transfer.setFields(data[prefixSize:])
+		transfer.Signature = [64]byte(data[prefixSize+paymentSize:])
+		if tag == transferTag {
+			continue
+		}
+		if tag&senderKeyFlag != 0 {
+			transfer.SenderKey = NewPublicKey([PublicKeySize]byte(data))
+		}
+		transfer.OpenedAccount = transfer.applyPrefix(tag, data[:prefixSize])
+		if err := transfer.checkKeyReplacement(); err != nil {
+			reader.Fail("%w", err)
+		} else if tag&^senderKeyFlag == referencedTransferTag && transfer.Reference == 0 {
+			reader.Fail("a transaction with tag %d has reference 0", tag)
+		} else if transfer.getTag() != tag {
+			reader.Fail("unknown transaction tag %d, or its fields need tag %d", tag, transfer.getTag())
+		}
 	}
 	return transfers
 }
 
-// readTransfer does not copy the signature. Its results are zero after an error.
-func readTransfer(reader *wire.Reader, format FormatVersion) (payment Payment, signature []byte) {
-	var reference uint64
-	if format >= Format1 {
-		switch tag := transactionTag(reader.ReadUint8()); tag {
-		case transferTag:
-		case referencedTransferTag:
-			if reference = reader.ReadUint64(); reference == 0 {
-				reader.Fail("a transaction with tag %d has reference 0", tag)
-			}
-		default:
-			reader.Fail("unknown transaction tag %d", tag)
-		}
+// applyPrefix completes p, which has the four encoded fields, with the bytes that end before those.
+func (p *Payment) applyPrefix(tag transactionTag, prefix []byte) (openedAccount uint32) {
+	if tag &^= senderKeyFlag; tag >= openingTag {
+		keyOffset := len(prefix) - PublicKeySize
+		p.PublicKey, prefix = NewPublicKey([PublicKeySize]byte(prefix[keyOffset:])), prefix[:keyOffset]
 	}
-	data := reader.ReadBytes(TransferSize)
-	if data == nil {
-		return Payment{}, nil
+	if tag >= referencedTransferTag {
+		p.Reference = binary.BigEndian.Uint64(prefix[len(prefix)-referenceSize:])
 	}
-	return decodePayment(data, reference), data[paymentSize:]
-}
-
-// getFieldsOffset returns the size of the tag and the reference of the first transaction in data.
-func getFieldsOffset(format FormatVersion, data []byte) int {
-	switch {
-	case format == Format0 || len(data) == 0:
-		return 0
-	case transactionTag(data[0]) == referencedTransferTag:
-		return 1 + referenceSize
-	default:
-		return 1
+	if tag == openingTag {
+		openedAccount, p.To = p.To, NewAccount
 	}
+	return openedAccount
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 )
 
 const (
@@ -14,24 +15,87 @@ const (
 	referenceSize       = 8
 	signingTag          = "SNT1"
 	referenceSigningTag = "SNT2"
+	openingSigningTag   = "SNA1"
+	keySigningTag       = "SNK1"
 	signedGenesisSize   = 16
 	idGenesisSize       = 8
 	idSize              = idGenesisSize + paymentSize
+	keyedFieldsSize     = paymentSize + referenceSize + PublicKeySize
 )
 
+// NewAccount is the To of an opening. No account has this index.
+const NewAccount = math.MaxUint32
+
 // Payment is a transfer without its signature. Equal Payments are the same transfer.
+//
+// One with a PublicKey is an account change. It opens an account with that key and pays it Amount if To is NewAccount.
+// Otherwise it replaces the key of From; To is then From, and Amount is 0.
 type Payment struct {
 	From, To      uint32
 	Amount, Nonce uint64
 	// Reference is any number that the sender chooses, or 0 for none. It distinguishes payments whose other
 	// fields are equal: they compete for the nonce, instead of being one transfer.
 	Reference uint64
+	PublicKey PublicKey `json:",omitzero"`
+}
+
+// IsAccountChange reports whether p opens an account or replaces a key.
+func (p Payment) IsAccountChange() bool { return !p.PublicKey.IsZero() }
+
+// IsOpening reports whether p opens an account.
+func (p Payment) IsOpening() bool { return p.To == NewAccount && p.IsAccountChange() }
+
+// IsKeyReplacement reports whether p replaces the key of its From account.
+func (p Payment) IsKeyReplacement() bool { return p.IsAccountChange() && p.To != NewAccount }
+
+func (p Payment) checkKeyReplacement() error {
+	if p.IsKeyReplacement() && (p.To != p.From || p.Amount != 0) {
+		return fmt.Errorf("the replacement of the key of account %d pays %d to account %d, expected 0 to itself", p.From, p.Amount, p.To)
+	}
+	return nil
+}
+
+// GetReceiver returns the account that an executed p pays, given its Transfer.OpenedAccount. For a rejected opening that is From.
+func (p Payment) GetReceiver(openedAccount uint32) uint32 {
+	switch {
+	case !p.IsOpening():
+		return p.To
+	case openedAccount == 0:
+		return p.From
+	}
+	return openedAccount
 }
 
 // Transfer is a Payment signed by the key of its From account.
 type Transfer struct {
 	Payment
 	Signature [64]byte
+	// SenderKey verifies Signature. It is zero if the sender's genesis key does. It is not signed: the entry validator sets
+	// it, and execution requires it to be the key in force. So no block changes whether a signature is valid.
+	SenderKey PublicKey
+	// OpenedAccount is the index that an accepted opening got, and otherwise 0. The proposer sets it, and execution checks it.
+	OpenedAccount uint32
+}
+
+// GetSenderKey returns the key that verifies t. Without a SenderKey, accounts must have the sender.
+func (t *Transfer) GetSenderKey(accounts Accounts) [PublicKeySize]byte {
+	if t.SenderKey.IsZero() {
+		return *accounts.GetPublicKey(t.From)
+	}
+	return t.SenderKey.Bytes()
+}
+
+// RestoresGenesisKey reports whether p would give its account the key that it has in accounts. No signature of such a payment is valid.
+func (p Payment) RestoresGenesisKey(accounts Accounts) bool {
+	return p.IsKeyReplacement() && int(p.From) < accounts.Count() && p.PublicKey.Bytes() == *accounts.GetPublicKey(p.From)
+}
+
+// GetMinFormat returns the lowest format whose blocks can hold t.
+func (t *Transfer) GetMinFormat() FormatVersion {
+	if t.Reference != 0 || t.IsAccountChange() || !t.SenderKey.IsZero() {
+		return Format1
+	}
+	return Format0
 }
 
 // NonceKey identifies one nonce of one account. At most one Payment ever uses it.
@@ -46,6 +110,11 @@ func (p Payment) NonceKey() NonceKey { return NonceKey{p.From, p.Nonce} }
 // Describe returns the fields of p for a message.
 func (p Payment) Describe() string {
 	text := fmt.Sprintf("%d from account %d to account %d, nonce %d", p.Amount, p.From, p.To, p.Nonce)
+	if p.IsOpening() {
+		text = fmt.Sprintf("%d from account %d to a new account with key %s, nonce %d", p.Amount, p.From, p.PublicKey, p.Nonce)
+	} else if p.IsKeyReplacement() {
+		text = fmt.Sprintf("key %s for account %d, nonce %d", p.PublicKey, p.From, p.Nonce)
+	}
 	if p.Reference != 0 {
 		text += fmt.Sprint(", reference ", p.Reference)
 	}
@@ -59,56 +128,69 @@ func (p Payment) appendFields(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(buffer, p.Nonce)
 }
 
-func decodePayment(data []byte, reference uint64) Payment {
-	return Payment{
-		From: binary.BigEndian.Uint32(data), To: binary.BigEndian.Uint32(data[4:]),
-		Amount: binary.BigEndian.Uint64(data[8:]), Nonce: binary.BigEndian.Uint64(data[16:]), Reference: reference,
+// appendIdentity appends the four fields, then the reference unless p is a transfer without one, then the key if p has one.
+func (p Payment) appendIdentity(buffer []byte) []byte {
+	if buffer = p.appendFields(buffer); p.Reference != 0 || p.IsAccountChange() {
+		buffer = p.PublicKey.AppendEncoded(binary.BigEndian.AppendUint64(buffer, p.Reference))
 	}
+	return buffer
 }
 
-// GetMinFormat returns the lowest format whose blocks can hold p.
-func (p Payment) GetMinFormat() FormatVersion {
-	if p.Reference != 0 {
-		return Format1
-	}
-	return Format0
+// setFields reverses appendFields.
+func (p *Payment) setFields(data []byte) {
+	p.From, p.To = binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:])
+	p.Amount, p.Nonce = binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])
 }
 
-// SignedBytes returns the Ed25519 message: "SNT1", 16 bytes of genesisHash, and the four fields. With a
-// reference it is "SNT2", 8 bytes of genesisHash, the reference, and the four fields. The vector verifier
-// needs both to have the same length.
+// SignedBytes returns the Ed25519 message. The vector verifier needs all to have the same length.
+//
+//	"SNT1" genesisHash(16) from(4) to(4) amount(8) nonce(8)               a transfer
+//	"SNT2" genesisHash(8) reference(8) from(4) to(4) amount(8) nonce(8)   a transfer with a reference
+//	"SNA1" genesisHash(8) SHA-256(from to amount nonce reference key)     an opening
+//	"SNK1" and the same                                                   a key replacement
 func (p Payment) SignedBytes(genesisHash Hash) (message [SignedSize]byte) {
-	if p.Reference == 0 {
+	switch {
+	case p.IsAccountChange():
+		tag, hash := keySigningTag, ComputeHash(p.appendIdentity(make([]byte, 0, keyedFieldsSize)))
+		if p.IsOpening() {
+			tag = openingSigningTag
+		}
+		_ = append(append(append(message[:0], tag...), genesisHash[:SignedSize-len(tag)-len(hash)]...), hash[:]...)
+	case p.Reference == 0:
 		p.appendFields(append(append(message[:0], signingTag...), genesisHash[:signedGenesisSize]...))
-	} else {
+	default:
 		prefix := append(append(message[:0], referenceSigningTag...), genesisHash[:signedGenesisSize-referenceSize]...)
 		p.appendFields(binary.BigEndian.AppendUint64(prefix, p.Reference))
 	}
 	return message
 }
 
-// FormatID returns the transfer's public ID: 8 bytes of genesisHash, the four fields, and the reference unless
-// it is 0, in hexadecimal. The ID is reversible, so the index by NonceKey also answers look-ups by ID.
+// FormatID returns the transfer's public ID: 8 bytes of genesisHash and what appendIdentity appends, in
+// hexadecimal. The ID is reversible, so the index by NonceKey also answers look-ups by ID.
 func (p Payment) FormatID(genesisHash Hash) string {
-	id := p.appendFields(append(make([]byte, 0, idSize+referenceSize), genesisHash[:idGenesisSize]...))
-	if p.Reference != 0 {
-		id = binary.BigEndian.AppendUint64(id, p.Reference)
-	}
-	return hex.EncodeToString(id)
+	return hex.EncodeToString(p.appendIdentity(append(make([]byte, 0, idGenesisSize+keyedFieldsSize), genesisHash[:idGenesisSize]...)))
 }
 
 // ParseID reverses FormatID. sameNetwork is false for a well-formed ID of another genesis.
 func ParseID(text string, genesisHash Hash) (payment Payment, sameNetwork bool, err error) {
-	var id [idSize + referenceSize]byte
-	if len(text) != 2*idSize && len(text) != 2*len(id) {
-		return Payment{}, false, fmt.Errorf("transfer ID: expected %d hexadecimal digits, or %d with a reference, got %d characters", 2*idSize, 2*len(id), len(text))
+	const referencedSize = idSize + referenceSize
+	var id [idGenesisSize + keyedFieldsSize]byte
+	if len(text) != 2*idSize && len(text) != 2*referencedSize && len(text) != 2*len(id) {
+		return Payment{}, false, fmt.Errorf("transfer ID: expected %d hexadecimal digits, or %d with a reference, or %d with a public key, got %d characters",
+			2*idSize, 2*referencedSize, 2*len(id), len(text))
 	}
 	if _, err := hex.Decode(id[:], []byte(text)); err != nil {
 		return Payment{}, false, fmt.Errorf("transfer ID: %w", err)
 	}
-	payment = decodePayment(id[idGenesisSize:], binary.BigEndian.Uint64(id[idSize:]))
-	if payment.Reference == 0 && len(text) != 2*idSize {
+	payment.setFields(id[idGenesisSize:])
+	payment.Reference = binary.BigEndian.Uint64(id[idSize:])
+	if len(text) == 2*len(id) {
+		payment.PublicKey = NewPublicKey([PublicKeySize]byte(id[referencedSize:]))
+	} else if payment.Reference == 0 && len(text) != 2*idSize {
 		return Payment{}, false, fmt.Errorf("transfer ID: reference 0 is not part of an ID, expected only the first %d digits", 2*idSize)
+	}
+	if err := payment.checkKeyReplacement(); err != nil {
+		return Payment{}, false, fmt.Errorf("transfer ID: %w", err)
 	}
 	return payment, [idGenesisSize]byte(id[:]) == [idGenesisSize]byte(genesisHash[:]), nil
 }

@@ -57,6 +57,10 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	for batch := range slices.Chunk(submissions, submitBatchSize) {
 		isRunning := d.runner.step(func(e *engine.Engine, now time.Duration) {
 			for _, submission := range batch {
+				if submission.IsSettled {
+					results = append(results, api.ErrNonceSettled)
+					continue
+				}
 				wasPending := e.IsPending(submission.Transfer.Payment)
 				results = append(results, convertSubmitError(e.Submit(now, submission.Transfer, submission.Age), wasPending))
 			}
@@ -94,6 +98,8 @@ func convertSubmitError(err error, wasPending bool) error {
 		return api.ErrPoolFull
 	case errors.Is(err, engine.ErrNonceSettled):
 		return api.ErrNonceSettled
+	case errors.Is(err, engine.ErrKeyReplaced):
+		return api.ErrKeyReplaced
 	}
 	return fmt.Errorf("%w: %w", api.ErrUnavailable, err)
 }
@@ -119,6 +125,8 @@ func describePayment(e *engine.Engine, payment chain.Payment) api.PendingState {
 	switch {
 	case !e.IsPending(payment):
 		return api.NotPending
+	case e.AwaitsKey(payment):
+		return api.AwaitingKey
 	case e.GetState().GetNonceState(nil, payment.NonceKey()) == ledger.NonceWaiting:
 		return api.AwaitingNonces
 	}
@@ -131,18 +139,18 @@ func (n *Node) ReadLedger(read func(ledger api.Ledger, height uint64)) error {
 	if err != nil {
 		return err
 	}
-	return d.readLedger(func(ledger *ledger.Ledger, height uint64) { read(ledger, height) })
+	return d.readLedger(read)
 }
 
 // readLedger calls read under the mutex, and returns once the history has the same height.
-func (d *driver) readLedger(read func(ledger *ledger.Ledger, height uint64)) error {
+func (d *driver) readLedger(read func(ledger api.Ledger, height uint64)) error {
 	var height uint64
 	var isCaughtUp bool
 	d.runner.inspect(func(e *engine.Engine, now time.Duration) {
 		// After a pause of the process, the engine knows before the next health verdict does.
 		if isCaughtUp = e.GetStatus(now).ServesReads; isCaughtUp {
 			height = e.GetState().Height
-			read(e.GetState().Ledger, height)
+			read(api.NewLedger(e.GetState()), height)
 		}
 	})
 	if !isCaughtUp {
@@ -159,8 +167,8 @@ func (d *driver) readLedger(read func(ledger *ledger.Ledger, height uint64)) err
 	return nil
 }
 
-// FindNonceUse implements api.Backend. The ledger says whether the nonce is settled. The local
-// history, or else a peer's, says by whom.
+// FindNonceUse implements api.Backend. The ledger says whether the nonce is settled. The key table,
+// the local history, or else a peer's, says by whom.
 func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.NonceUse, error) {
 	d, err := n.getServingDriver()
 	if err != nil {
@@ -168,7 +176,7 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 	var nonceState ledger.NonceState
 	var height uint64
-	err = d.readLedger(func(ledger *ledger.Ledger, ledgerHeight uint64) {
+	err = d.readLedger(func(ledger api.Ledger, ledgerHeight uint64) {
 		nonceState, height = ledger.GetNonceState(key), ledgerHeight
 	})
 	if err != nil {
@@ -176,6 +184,8 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (chain.Nonc
 	}
 	if nonceState == ledger.NonceUnused {
 		return chain.NonceUse{}, api.ErrNonceUnused
+	} else if use, isFound := d.runner.engine.GetState().Keys.FindNonceUse(key); isFound {
+		return use, nil
 	}
 
 	searched := n.storage.History.ListSearchableRanges()

@@ -145,7 +145,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 	if len(output.Records) > 0 {
 		r.queues.log.push(newLogBatch(output))
 	}
-	if len(output.Executed) > 0 || len(output.Decided) > 0 {
+	if len(output.Executed) > 0 || len(output.Decided)+len(output.Refused) > 0 {
 		r.queues.publications.push(newPublication(output, r.engine.GetState()))
 	}
 	r.queues.verifications.push(output.Jobs...)

@@ -12,7 +12,6 @@ import (
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/p2p"
-	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -29,7 +28,7 @@ func (n *Node) ListMembers() (members []client.Member, height uint64, err error)
 		return nil, 0, err
 	}
 	var validators []chain.Validator
-	err = d.readLedger(func(_ *ledger.Ledger, ledgerHeight uint64) {
+	err = d.readLedger(func(_ api.Ledger, ledgerHeight uint64) {
 		validators, height = d.runner.engine.GetState().Roster.ListMembers(ledgerHeight+1), ledgerHeight
 	})
 	if err != nil {

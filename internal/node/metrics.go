@@ -23,6 +23,7 @@ var (
 	outcomeLabels  = map[chain.Outcome]string{
 		chain.Accepted: "accepted", chain.InsufficientFunds: "insufficient_funds",
 		chain.NonceUsed: "nonce_conflict", chain.NonceExpired: "nonce_expired",
+		chain.AccountLimit: "account_limit", chain.KeyPending: "key_pending", chain.KeyReused: "key_reused", chain.KeyLimit: "key_limit",
 	}
 	healthValues = []engine.Health{engine.Serving, engine.Joining, engine.Lagging, engine.CatchingUp, engine.Stalled, engine.Draining, engine.Diverged}
 )
@@ -36,7 +37,7 @@ type metricSet struct {
 	stepDelaySeconds  prometheus.Histogram
 	damagedFiles      prometheus.Counter
 	diskFreeBytes     prometheus.Gauge
-	transfers         [chain.NonceExpired + 1]prometheus.Counter
+	transfers         [chain.MaxOutcome + 1]prometheus.Counter
 	rejectedAnswers   prometheus.Counter
 	lastConflictLoser atomic.Pointer[chain.Payment]
 

@@ -22,6 +22,7 @@ import (
 type publication struct {
 	executed []chain.ExecutedBlock
 	decided  []engine.Decision
+	refused  []engine.Refusal
 	head     chainHead
 	ancestry *ancestry.Accumulator
 	view     statesync.ChainView
@@ -29,7 +30,7 @@ type publication struct {
 }
 
 func newPublication(output *engine.Output, state *execution.State) publication {
-	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), newChainHead(state), state.Ancestry, newChainView(state), time.Now()}
+	return publication{slices.Clone(output.Executed), slices.Clone(output.Decided), slices.Clone(output.Refused), newChainHead(state), state.Ancestry, newChainView(state), time.Now()}
 }
 
 // publisher makes decisions visible to clients.
@@ -81,6 +82,9 @@ func (p *publisher) run(ctx context.Context) error {
 				decisions[i] = api.Decision{Payment: decision.Payment, Use: decision.Use}
 			}
 			p.server.PublishDecisions(decisions)
+			for _, refusal := range next.refused {
+				p.server.PublishKeyRefusal(refusal.Payment, refusal.KeyNumber)
+			}
 			p.metrics.countExecuted(next.executed)
 			p.metrics.countRejections(next.decided)
 		}

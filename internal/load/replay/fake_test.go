@@ -29,7 +29,9 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
@@ -46,6 +48,7 @@ type fakeNetwork struct {
 	genesis        *chain.Genesis
 	accounts       chain.Accounts
 	seed           keys.Seed
+	keys           *keytable.Table
 	clientAccounts accountset.Set
 	hosts          []inventory.HostRecord
 	agents         map[string]*fakeAgent
@@ -83,7 +86,7 @@ func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64
 	var err error
 	n.genesis, err = chain.NewGenesis(chain.DefaultParameters(), n.accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
 	require.NoError(tb, err)
-	n.ledger, n.format = ledger.New(n.accounts), chain.CurrentFormat
+	n.ledger, n.keys, n.format = ledger.New(n.accounts), keytable.New(n.genesis), chain.CurrentFormat
 	n.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
 	for range nodeCount {
 		n.addNode()
@@ -261,9 +264,13 @@ func (n *fakeNode) FindNonceUse(_ context.Context, key chain.NonceKey) (chain.No
 func (n *fakeNode) ReadLedger(read func(api.Ledger, uint64)) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	read(n.ledger, n.height)
+	read(api.NewLedger(&execution.State{Ledger: n.ledger, Keys: n.keys}), n.height)
 	return nil
 }
+
+func (n *fakeNode) GetKeyTable() (*keytable.Table, error) { return n.keys, nil }
+
+func (n *fakeNode) CountUndecidedKeys(uint32) int { return 0 }
 
 func (n *fakeNode) GetStatus() client.Status {
 	n.mutex.Lock()

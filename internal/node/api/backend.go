@@ -10,6 +10,9 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/payments/execution"
+	"rowena.example/snownet/internal/payments/keytable"
+	"rowena.example/snownet/internal/payments/ledger"
 )
 
 // The errors of a Backend. It may wrap them. Any other error is answered with HTTP 500.
@@ -24,6 +27,8 @@ var (
 	// ErrNonceSettled means that the ledger has used or expired the nonce of a submitted transfer.
 	// The Server then calls FindNonceUse.
 	ErrNonceSettled = errors.New("the nonce is used or expired")
+	// ErrKeyReplaced means that the nonce of a submitted transfer is unused, and that no undecided or later block can hold its key.
+	ErrKeyReplaced = errors.New("the key that signed the transfer has been replaced")
 	// ErrNonceUnused means that the ledger has neither used nor expired a nonce.
 	ErrNonceUnused = errors.New("the nonce is unused")
 	// ErrPruned means that no node stores the requested history any more. A node that cannot tell
@@ -38,8 +43,8 @@ var (
 // The Server holds no lock during a call, so a method may wait for a goroutine that is publishing.
 type Backend interface {
 	// Submit adds transfers to the pool, and returns one error for each: nil, ErrAlreadyPending,
-	// ErrNonceSettled, ErrPoolFull or ErrUnavailable. It does not keep the slice. After the first two,
-	// the node later calls Server.PublishDecisions, or publishes a State without ServesReads. After
+	// ErrNonceSettled, ErrKeyReplaced, ErrPoolFull or ErrUnavailable. It does not keep the slice. After the first two,
+	// the node later calls Server.PublishDecisions or PublishKeyRefusal, or publishes a State without ServesReads. After
 	// any other, the submission must have no effect.
 	Submit(submissions []Submission) []error
 	// ListThrottled returns the indexes of the submissions that Submit would refuse for now, whatever their signatures.
@@ -54,6 +59,10 @@ type Backend interface {
 	// ReadLedger calls read once with the ledger and its height. The ledger does not change during
 	// the call, which reads at most one page of accounts.
 	ReadLedger(read func(ledger Ledger, height uint64)) error
+	// GetKeyTable returns the key table that belongs to the ledger. Only its concurrent methods may be called.
+	GetKeyTable() (*keytable.Table, error)
+	// CountUndecidedKeys is keytable.View.CountKeys for the newest block that the node prefers, which need not be durable.
+	CountUndecidedKeys(account uint32) int
 	// ReadBlock returns the block at a height from 1 to the published accepted height, or ErrPruned.
 	ReadBlock(height uint64) (chain.ExecutedBlock, error)
 	// StoresBlock reports whether ReadBlock is expected to answer without a peer or a history store.
@@ -86,6 +95,8 @@ type Submission struct {
 	// Age is how long the transfer has waited for an answer, by its client's word plus its time in
 	// the Server. It is at most a little over maxAge.
 	Age time.Duration
+	// IsSettled says that the nonce is settled, and that the signature is not checked. Submit must return ErrNonceSettled.
+	IsSettled bool
 }
 
 // PendingState says whether a node holds an undecided transfer.
@@ -98,6 +109,8 @@ const (
 	// AwaitingNonces means that the transfer is pending, and can enter no block until its account has
 	// used more of the lower nonces.
 	AwaitingNonces
+	// AwaitingKey means that the transfer is pending, and that its key is not in force yet.
+	AwaitingKey
 )
 
 // Decision is the durable use of the nonce of a pending payment, by that payment or by a rival.
@@ -106,11 +119,22 @@ type Decision struct {
 	Use     chain.NonceUse
 }
 
-// Ledger is the read-only part of a *ledger.Ledger.
+// Ledger is the read-only part of a *ledger.Ledger and of its *keytable.Table. NewLedger returns one.
 type Ledger interface {
 	GetBalance(index uint32) uint64
 	GetNextNonce(index uint32) uint64
+	GetNonceState(key chain.NonceKey) ledger.NonceState
 	GetSupply() *big.Int
+	CountAccounts() int
+	AppendKeys(keys []keytable.Key, account uint32, limit int) []keytable.Key
+}
+
+// NewLedger returns the accounts of state.
+func NewLedger(state *execution.State) Ledger {
+	return struct {
+		*ledger.Ledger
+		*keytable.Table
+	}{state.Ledger, state.Keys}
 }
 
 // State is the part of a node's status that every request consults.

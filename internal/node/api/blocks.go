@@ -56,10 +56,10 @@ func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, err
 	}
 	for i := range block.Transfers {
 		transfer := &block.Transfers[i]
-		transfer.Payment = client.Payment(executed.Transfers[i].Payment)
+		transfer.Payment, transfer.Kind = describePayment(executed.Transfers[i].Payment, executed.Transfers[i].OpenedAccount)
 		transfer.Status, transfer.Reason = describeOutcome(executed.Outcomes[i])
 		if hasSignatures {
-			transfer.Signature = (*client.Signature)(&executed.Transfers[i].Signature)
+			transfer.Signature, transfer.SenderKey = (*client.Signature)(&executed.Transfers[i].Signature), executed.Transfers[i].SenderKey
 		}
 	}
 	for _, change := range executed.Changes {

@@ -31,9 +31,11 @@ const (
 	fieldSignature
 	fieldAge
 	fieldReference
+	fieldKind
+	fieldPublicKey
 )
 
-var fieldNames = [...]string{"from", "to", "amount", "nonce", "signature", "age_ms", "reference"}
+var fieldNames = [...]string{"from", "to", "amount", "nonce", "signature", "age_ms", "reference", "kind", "public_key"}
 
 // jsonReader reads the tokens of a byte slice. Unlike encoding/json it compares no names, and it
 // refuses invalid UTF-8. Its values alias the slice.
@@ -59,10 +61,13 @@ func decodeTransfer(data []byte, accountCount int) (Submission, error) {
 	if err := parser.readFields(data); err != nil {
 		return Submission{}, err
 	}
-	payment := chain.Payment{
-		From: parser.parseAccount(fieldFrom), To: parser.parseAccount(fieldTo),
-		Amount: parser.parseDecimal(fieldAmount), Nonce: parser.parseDecimal(fieldNonce),
+	payment := chain.Payment{From: parser.parseAccount(fieldFrom)}
+	if parser.values[fieldKind] == nil && parser.values[fieldPublicKey] == nil {
+		payment.To, payment.Amount = parser.parseAccount(fieldTo), parser.parseDecimal(fieldAmount)
+	} else {
+		parser.parseAccountChange(&payment)
 	}
+	payment.Nonce = parser.parseDecimal(fieldNonce)
 	if parser.values[fieldReference] != nil {
 		payment.Reference = parser.parseDecimal(fieldReference)
 	}
@@ -91,7 +96,7 @@ func (p *fieldParser) readFields(data []byte) error {
 		name = unquoteString(name)
 		field := slices.IndexFunc(fieldNames[:], func(known string) bool { return known == string(name) })
 		if field < 0 {
-			return newMalformedError("field %.40q is unknown; the fields are from, to, amount, nonce, reference, signature and age_ms, in lower case", name)
+			return newMalformedError("field %.40q is unknown; the fields are from, to, amount, nonce, reference, kind, public_key, signature and age_ms, in lower case", name)
 		} else if p.values[field] != nil {
 			return newMalformedError("field %q is repeated", name)
 		}
@@ -134,7 +139,29 @@ func (p *fieldParser) parseAccount(field int) uint32 {
 		p.setError(newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount,
 			"field %q is %.40s, but the accounts are 0 to %d", fieldNames[field], p.values[field], p.accountCount-1))
 	}
-	return uint32(index)
+	return uint32(min(index, chain.NewAccount))
+}
+
+// parseAccountChange sets the fields in which an account change differs from a transfer. Its kind implies its to, and its
+// to its kind, so one of them suffices.
+func (p *fieldParser) parseAccountChange(change *chain.Payment) {
+	to, toErr := parseDigits(p.values[fieldTo])
+	switch kind, hasKind := string(unquoteString(p.values[fieldKind])), p.values[fieldKind] != nil; {
+	case kind == client.KindOpenAccount, !hasKind && to == chain.NewAccount:
+		change.To, change.Amount = chain.NewAccount, p.parseDecimal(fieldAmount)
+	case kind == client.KindSetKey, !hasKind && toErr == nil && to == uint64(change.From):
+		if change.To = change.From; p.values[fieldAmount] != nil && p.parseDecimal(fieldAmount) != 0 {
+			p.setFormatError(fieldAmount, "none in a key replacement")
+		}
+	default:
+		p.setFormatError(fieldKind, `"open_account" or "set_key" with a public_key, and neither field in a transfer`)
+	}
+	if p.values[fieldTo] != nil && (toErr != nil || to != uint64(change.To)) {
+		p.setFormatError(fieldTo, "none with a public_key")
+	}
+	if change.PublicKey.UnmarshalText(unquoteString(p.values[fieldPublicKey])) != nil {
+		p.setFormatError(fieldPublicKey, "a string of 64 hexadecimal digits")
+	}
 }
 
 func (p *fieldParser) parseDecimal(field int) uint64 {

@@ -67,6 +67,8 @@ func (s *Server) convertError(err error) *apiError {
 	switch {
 	case errors.Is(err, ErrPoolFull):
 		return newError(http.StatusTooManyRequests, client.CodePoolFull, "%v; send the transfer again later", err)
+	case errors.Is(err, ErrKeyReplaced):
+		return newError(http.StatusUnprocessableEntity, client.CodeKeyReplaced, "%v, and this signature will never take effect; sign the same payment with the new key", err)
 	case errors.Is(err, ErrPruned):
 		return newError(http.StatusGone, client.CodePruned, "%v; no node stores it any more", err)
 	case errors.Is(err, ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):

@@ -57,7 +57,7 @@ func decodeReference(data []byte, accountCount uint64) (Submission, bool) {
 	}
 	ageMs, _ := strconv.ParseFloat(ageText, 64)
 	payment := chain.Payment{From: uint32(from), To: uint32(to), Amount: amount, Nonce: nonce}
-	return Submission{chain.Transfer{Payment: payment, Signature: [64]byte(signature)}, time.Duration(min(ageMs, 3.6e6)) * time.Millisecond}, true
+	return Submission{Transfer: chain.Transfer{Payment: payment, Signature: [64]byte(signature)}, Age: time.Duration(min(ageMs, 3.6e6)) * time.Millisecond}, true
 }
 
 // FuzzDecodeBody checks that the decoder takes exactly the bodies that decodeReference takes.

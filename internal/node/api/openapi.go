@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -17,7 +18,8 @@ const (
 	apiDescription = "The HTTP API of one snownet validator. Amounts, balances, nonces and references are decimal strings. " +
 		"Every JSON answer has accepted_height. A transfer's signature is Ed25519 over 44 bytes: the ASCII tag SNT1, " +
 		"the first 16 bytes of the genesis hash, from (4 bytes), to (4), amount (8) and nonce (8), all big-endian. " +
-		"With a reference other than 0, the first 20 bytes are the tag SNT2, the first 8 bytes of the genesis hash and the reference (8)."
+		"With a reference other than 0, the first 20 bytes are the tag SNT2, the first 8 bytes of the genesis hash and the reference (8). " +
+		"An opening or a key replacement signs SNA1 or SNK1, the first 8 bytes of the genesis hash, and the SHA-256 of from, to, amount, nonce, reference and public_key."
 )
 
 func nameSchema(schemaType reflect.Type, hint string) string {
@@ -36,6 +38,16 @@ func markDecimalStrings(schemas huma.Registry) {
 			}
 		}
 	}
+}
+
+// describeAccountChanges adds the kind to the schema of a submitted transfer, which then needs no to and may need no amount.
+func describeAccountChanges(transfer *huma.Schema, schemas huma.Registry) {
+	schema := schemas.SchemaFromRef(transfer.Ref)
+	schema.Properties["kind"] = &huma.Schema{
+		Type: huma.TypeString, Enum: []any{client.KindOpenAccount, client.KindSetKey},
+		Description: "Absent in a transfer, which needs to and amount. open_account needs public_key and amount, and set_key only public_key.",
+	}
+	schema.Required = slices.DeleteFunc(schema.Required, func(name string) bool { return name == "to" || name == "amount" })
 }
 
 func getSchema[T any](schemas huma.Registry) *huma.Schema {

@@ -124,11 +124,12 @@ func (u *submitter) reserveResults(count int) (err error) {
 // checkMembers decodes and verifies as many members as fit in one turn, from firstIndex on.
 func (u *submitter) checkMembers(members [][]byte, firstIndex int, receivedAt time.Time) []*waiter {
 	waiters := make([]*waiter, min(len(members)-firstIndex, u.connection.turnSize))
+	decoder := u.server.newMemberDecoder()
 	for i := range waiters {
 		waiters[i] = &waiter{index: uint64(firstIndex + i), receivedAt: receivedAt}
-		waiters[i].Submission, waiters[i].err = decodeTransfer(members[firstIndex+i], u.server.genesis.AccountCount)
+		decoder.decodeMember(waiters[i], members[firstIndex+i])
 	}
-	u.checkSignatures(waiters)
+	decoder.checkSignatures(waiters)
 	return waiters
 }
 
@@ -138,7 +139,7 @@ func newBodyTooLargeError() *apiError {
 
 func (s *Server) describeInvalidMember(invalid *waiter, isBatch bool) error {
 	failure := s.convertError(invalid.err)
-	if isBatch {
+	if isBatch && !failure.isRetryable() {
 		failure.Index = new(int(invalid.index))
 		failure.Message = fmt.Sprintf("no transfer was submitted, because the one at index %d is invalid: %s", invalid.index, failure.Message)
 	}

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -24,7 +23,7 @@ func (p *ReadParameters) getReadParameters() *ReadParameters { return p }
 
 type transferInput struct {
 	ReadParameters
-	ID string `path:"id" doc:"64 hexadecimal digits, or 80 for a transfer with a reference."`
+	ID string `path:"id" doc:"64 hexadecimal digits, or 80 for a transfer with a reference, or 144 for an account change."`
 }
 
 func (s *Server) getTransfer(ctx context.Context, state State, input *transferInput) (client.Result, error) {
@@ -32,7 +31,7 @@ func (s *Server) getTransfer(ctx context.Context, state State, input *transferIn
 	if err != nil {
 		return client.Result{}, newMalformedError("%v", err)
 	}
-	if !sameNetwork || int64(max(payment.From, payment.To)) >= int64(s.genesis.AccountCount) {
+	if !sameNetwork || int(max(payment.From, payment.GetReceiver(0))) >= s.genesis.GetMaxAccountCount() {
 		return client.Result{}, newError(http.StatusNotFound, client.CodeNotFound, "transfer %s does not belong to this network", input.ID).setHeight(state.AcceptedHeight)
 	}
 	// The pool is checked before the history, so a transfer that is decided in between is found. state
@@ -56,20 +55,34 @@ type accountInput struct {
 }
 
 func (s *Server) checkAccountIndex(index uint64) error {
-	if index >= uint64(s.genesis.AccountCount) {
-		return newError(http.StatusNotFound, client.CodeUnknownAccount, "account %d does not exist; the accounts are 0 to %d", index, s.genesis.AccountCount-1)
+	count, err := s.countAccounts()
+	if err == nil && index >= uint64(count) {
+		failure := newError(http.StatusNotFound, client.CodeUnknownAccount, "account %d does not exist; the accounts are 0 to %d", index, count-1)
+		return s.deferIfUndecided(failure, uint32(min(index, chain.NewAccount)), 0)
 	}
-	return nil
+	return err
+}
+
+// readAccounts calls read like Backend.ReadLedger, if the account at index exists.
+func (s *Server) readAccounts(index uint64, read func(ledger Ledger, height uint64)) error {
+	if err := s.checkAccountIndex(index); err != nil {
+		return err
+	}
+	failure := ErrUnavailable // The node may have replaced its state since the check.
+	err := s.backend.ReadLedger(func(ledger Ledger, height uint64) {
+		if index < uint64(ledger.CountAccounts()) {
+			failure = nil
+			read(ledger, height)
+		}
+	})
+	return cmp.Or(err, failure)
 }
 
 func (s *Server) getAccount(_ context.Context, _ State, input *accountInput) (account client.Account, err error) {
-	if err := s.checkAccountIndex(input.Index); err != nil {
-		return account, err
-	}
-	index := uint32(input.Index)
-	account = client.Account{Index: index, PublicKey: hex.EncodeToString(s.accounts.GetPublicKey(index)[:])}
-	err = s.backend.ReadLedger(func(ledger Ledger, height uint64) {
-		account.Balance, account.NextNonce, account.AcceptedHeight = ledger.GetBalance(index), ledger.GetNextNonce(index), height
+	account.Index = uint32(input.Index)
+	err = s.readAccounts(input.Index, func(ledger Ledger, height uint64) {
+		account.Balance, account.NextNonce, account.AcceptedHeight = ledger.GetBalance(account.Index), ledger.GetNextNonce(account.Index), height
+		s.describeKeys(&account, ledger.AppendKeys(nil, account.Index, 2))
 	})
 	return account, err
 }
@@ -81,17 +94,13 @@ type accountPageInput struct {
 }
 
 func (s *Server) listAccounts(_ context.Context, _ State, input *accountPageInput) (page client.AccountPage, err error) {
-	if err := s.checkAccountIndex(input.From); err != nil {
-		return page, err
-	}
-	count := min(input.Limit, uint64(s.genesis.AccountCount)-input.From)
-	balances, nextNonces := make([]uint64, count), make([]uint64, count)
+	balances, nextNonces := make([]uint64, 0, input.Limit), make([]uint64, 0, input.Limit)
 	page.From = uint32(input.From)
 	// The values are formatted after ReadLedger returns, because it delays the execution of blocks.
-	err = s.backend.ReadLedger(func(ledger Ledger, height uint64) {
-		page.AcceptedHeight = height
-		for i := range uint32(count) {
-			balances[i], nextNonces[i] = ledger.GetBalance(page.From+i), ledger.GetNextNonce(page.From+i)
+	err = s.readAccounts(input.From, func(ledger Ledger, height uint64) {
+		page.AcceptedHeight, page.AccountCount = height, ledger.CountAccounts()
+		for i := range uint32(min(input.Limit, uint64(page.AccountCount)-input.From)) {
+			balances, nextNonces = append(balances, ledger.GetBalance(page.From+i)), append(nextNonces, ledger.GetNextNonce(page.From+i))
 		}
 	})
 	page.Balances, page.NextNonces = formatDecimals(balances), formatDecimals(nextNonces)
@@ -107,17 +116,22 @@ func formatDecimals(values []uint64) []string {
 }
 
 func (s *Server) getSupply(_ context.Context, _ State, _ *ReadParameters) (client.Supply, error) {
-	supply := client.Supply{GenesisTotal: strconv.FormatUint(s.genesis.Supply, 10), AccountCount: s.genesis.AccountCount}
+	supply := client.Supply{GenesisTotal: strconv.FormatUint(s.genesis.Supply, 10)}
 	err := s.backend.ReadLedger(func(ledger Ledger, height uint64) {
-		supply.Total, supply.AcceptedHeight = ledger.GetSupply().String(), height
+		supply.Total, supply.AccountCount, supply.AcceptedHeight = ledger.GetSupply().String(), ledger.CountAccounts(), height
 	})
 	return supply, err
 }
 
 func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (client.Network, error) {
+	accountCount, err := s.countAccounts()
+	if err != nil {
+		return client.Network{}, err
+	}
 	parameters := s.genesis.Parameters
 	network := client.Network{
-		GenesisHash: s.genesis.Hash.String(), AccountCount: s.genesis.AccountCount, Supply: s.genesis.Supply,
+		GenesisHash: s.genesis.Hash.String(), Supply: s.genesis.Supply,
+		AccountCount: accountCount, GenesisAccountCount: s.genesis.AccountCount, MaxAccountCount: s.genesis.GetMaxAccountCount(),
 		Parameters: client.Parameters{
 			Consensus: string(parameters.Consensus), Evidence: string(parameters.Evidence), SampleSize: parameters.SampleSize, Theta: parameters.Theta,
 			Epsilon: parameters.Epsilon, QueryRate: parameters.QueryRate, Proposers: parameters.Proposers, Depth: parameters.Depth,

@@ -31,9 +31,13 @@ func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError
 			outcome, result.WinnerID = chain.NonceUsed, w.use.Payment.FormatID(s.genesis.Hash)
 		}
 		result.Status, result.Reason = describeOutcome(outcome)
+		result.Message = s.explainOutcome(outcome)
 		result.Height, result.AcceptedHeight = w.use.Height, max(result.AcceptedHeight, w.use.Height)
 		if outcome == chain.NonceExpired {
 			result.Height = 0 // No block records an expiry, and a final answer must never change.
+		}
+		if outcome == chain.Accepted && payment.IsAccountChange() {
+			result.Account, result.KeyHeight = w.use.OpenedAccount, w.use.Height+s.genesis.Parameters.Depth
 		}
 		result.AlreadyKnown = w.wasPending || w.wasSettled && (outcome.UsesNonce() || w.wasRejected)
 	}
@@ -47,6 +51,9 @@ func (s *Server) buildPendingResult(payment chain.Payment, state PendingState, h
 		result.Reason = client.ReasonAwaitingNonces
 		result.Message = fmt.Sprintf("nonce %d would open another gap in the nonces of account %d, which has its %d guaranteed gaps and can borrow no more; "+
 			"the transfer goes ahead once nonce %d is used, or once it gets a gap that the account has closed", payment.Nonce, payment.From, ledger.GuaranteedGaps, payment.Nonce-1)
+	} else if state == AwaitingKey {
+		result.Reason = client.ReasonAwaitingKey
+		result.Message = fmt.Sprintf("the new key of account %d comes into force %d blocks after the block that set it; the transfer then goes ahead", payment.From, s.genesis.Parameters.Depth)
 	}
 	return result
 }
@@ -61,6 +68,14 @@ func describeOutcome(outcome chain.Outcome) (status, reason string) {
 		return client.StatusRejected, client.ReasonNonceConflict
 	case chain.NonceExpired:
 		return client.StatusRejected, client.ReasonNonceExpired
+	case chain.AccountLimit:
+		return client.StatusRejected, client.ReasonAccountLimit
+	case chain.KeyPending:
+		return client.StatusRejected, client.ReasonKeyPending
+	case chain.KeyReused:
+		return client.StatusRejected, client.ReasonKeyReused
+	case chain.KeyLimit:
+		return client.StatusRejected, client.ReasonKeyLimit
 	}
 	panic(fmt.Sprintf("the backend reported the unknown outcome %d", outcome))
 }

@@ -25,6 +25,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 		"Look up a transfer. 404 means that it is unknown here and safe to submit again."))
 	registerRead(s, api, nil, s.getAccount, describeGet("/v1/accounts/{index}", "getAccount", "Read one account."))
 	registerRead(s, api, s.accountPages, s.listAccounts, describeGet("/v1/accounts", "listAccounts", "Read consecutive accounts at one height."))
+	registerRead(s, api, s.accountPages, s.listAccountChanges, describeGet("/v1/account-changes", "listAccountChanges", "Read the accepted openings and key replacements, oldest first."))
 	registerRead(s, api, nil, s.getSupply, describeGet("/v1/supply", "getSupply", "Read the sum of all balances at one height."))
 	registerRead(s, api, nil, s.getBlock, describeGet("/v1/blocks/{height}", "getBlock", "Read an accepted block. 410 means that no node stores it any more, and 503 that it is out of reach now."))
 	registerRead(s, api, nil, s.getNetwork, describeGet("/v1/network", "getNetwork", "Read the genesis hash, the parameters and some live endpoints."))
@@ -46,6 +47,7 @@ func (s *Server) registerRoutes(metrics http.Handler) {
 		s.router.Handle("GET /metrics", metrics)
 	}
 	markDecimalStrings(schemas)
+	describeAccountChanges(getSchema[client.Transfer](schemas), schemas)
 	s.queryParameters = listQueryParameters(document)
 	s.router.HandleFunc("/", s.serveUnknownRoute)
 	s.router.HandleFunc(streamLookupPattern, s.serveUnknownRoute)
@@ -62,7 +64,7 @@ func (s *Server) buildConfig() huma.Config {
 		switch typed := body.(type) {
 		case *apiError:
 			s.completeError(typed, ctx.SetHeader)
-		case client.Block, client.AccountPage, client.Roster:
+		case client.Block, client.AccountPage, client.AccountChangePage, client.Roster:
 			if data, err := s.encodeLargeRead(ctx.Context(), body); err == nil {
 				return data, nil
 			}

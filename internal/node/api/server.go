@@ -138,6 +138,11 @@ func (s *Server) PublishState(state State) {
 // PublishDecisions answers every request that waits for one of decisions, which must be durable.
 func (s *Server) PublishDecisions(decisions []Decision) { s.waiters.answerDecisions(decisions) }
 
+// PublishKeyRefusal answers ErrKeyReplaced to every request that waits for payment with one of its sender's keys up to keyNumber.
+func (s *Server) PublishKeyRefusal(payment chain.Payment, keyNumber int) {
+	s.waiters.refuseKeys(payment, keyNumber)
+}
+
 // GetCounters returns totals since NewServer, by name.
 func (s *Server) GetCounters() map[string]uint64 {
 	return map[string]uint64{

@@ -17,7 +17,10 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/keytable"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 )
 
@@ -25,6 +28,10 @@ import (
 type stalledBackend struct{ Backend }
 
 func (stalledBackend) RefreshState() {}
+func (stalledBackend) GetKeyTable() (*keytable.Table, error) {
+	return keytable.New(&chain.Genesis{}), nil
+}
+func (stalledBackend) CountUndecidedKeys(uint32) int { return 0 }
 func (stalledBackend) Submit(submissions []Submission) []error {
 	return make([]error, len(submissions))
 }
@@ -39,7 +46,10 @@ func (stalledBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
 	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, nil)}, nil
 }
 
-func (stalledBackend) ReadLedger(func(Ledger, uint64)) error { return nil }
+func (stalledBackend) ReadLedger(read func(Ledger, uint64)) error {
+	read(NewLedger(&execution.State{Ledger: ledger.New(make(chain.Accounts, chain.AccountSize))}), 1)
+	return nil
+}
 
 // pipeServer is a Server on unbuffered connections, for a test on synctest's clock.
 type pipeServer struct {

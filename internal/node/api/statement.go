@@ -172,9 +172,10 @@ func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, s
 	}
 	for index, entry := range statement.Entries {
 		page.Transfers[index] = client.StatementTransfer{
-			ID: entry.FormatID(s.genesis.Hash), Payment: client.Payment(entry.Payment), Height: entry.Height, Index: entry.Index, TimeUnixMs: entry.TimeMs,
+			ID: entry.FormatID(s.genesis.Hash), Height: entry.Height, Index: entry.Index, TimeUnixMs: entry.TimeMs,
 			Cursor: formatCursor(chain.Location{Height: entry.Height, Index: entry.Index + 1}),
 		}
+		page.Transfers[index].Payment, page.Transfers[index].Kind = describePayment(entry.Payment, entry.OpenedAccount)
 		page.Transfers[index].Status, page.Transfers[index].Reason = describeOutcome(entry.Outcome)
 	}
 	query.next = statement.Next

@@ -146,6 +146,7 @@ func (t *transferStream) waitForBacklog() bool {
 
 // checkLines decodes and verifies line, and the further lines in reader's buffer that fit in one turn.
 func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedAt time.Time) (waiters []*waiter) {
+	decoder := t.server.newMemberDecoder()
 	for lineCount := 1; ; lineCount++ {
 		if t.lineCount == 0 {
 			line = bytes.TrimPrefix(line, []byte(byteOrderMark))
@@ -153,7 +154,7 @@ func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedA
 		if len(bytes.TrimLeft(line, jsonWhitespace)) > 0 {
 			t.lineCount++
 			w := &waiter{index: t.lineCount, receivedAt: receivedAt}
-			w.Submission, w.err = decodeTransfer(line, t.server.genesis.AccountCount)
+			decoder.decodeMember(w, line)
 			waiters = append(waiters, w)
 		} else if len(line) > 0 && !t.isProbed.Swap(true) {
 			sendSignal(t.target.signal)
@@ -161,7 +162,7 @@ func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedA
 		buffered, _ := reader.Peek(reader.Buffered()) // Peek cannot fail for buffered bytes.
 		if lineCount >= t.connection.turnSize || bytes.IndexByte(buffered, '\n') < 0 {
 			t.refuseThrottled(waiters)
-			t.checkSignatures(waiters)
+			decoder.checkSignatures(waiters)
 			return waiters
 		}
 		line, _ = reader.ReadSlice('\n') // The whole line is buffered.
@@ -264,7 +265,7 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 			continue
 		case failure.StatusCode == http.StatusTooManyRequests:
 			event.RetryAfterMs, event.AccountOnly = streamRetryAfter.Milliseconds(), w.wasSettled || errors.Is(w.err, ErrAccountFull)
-		case failure.StatusCode < http.StatusInternalServerError:
+		case failure.StatusCode < http.StatusInternalServerError && failure.Code != client.CodeKeyReplaced:
 			result.ID = "" // The line is not a valid transfer.
 		}
 		if view.Position != t.reportedPosition {

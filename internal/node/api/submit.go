@@ -70,23 +70,6 @@ func (u *submitter) close() {
 	}
 }
 
-// checkSignatures sets the error of each waiter that has none yet and whose signature is invalid.
-func (u *submitter) checkSignatures(waiters []*waiter) {
-	transfers, positions := make([]chain.Transfer, 0, len(waiters)), make([]int, 0, len(waiters))
-	for position, w := range waiters {
-		if w.err == nil {
-			transfers, positions = append(transfers, w.Transfer), append(positions, position)
-		}
-	}
-	if len(transfers) == 0 {
-		return
-	}
-	for _, invalid := range u.server.verifier.FindInvalid(transfers) {
-		waiters[positions[invalid]].err = newError(http.StatusUnprocessableEntity, client.CodeBadSignature,
-			"the signature is not valid for account %d on this network; check the key and the genesis hash", transfers[invalid].From)
-	}
-}
-
 // submitTransfers hands the waiters without an error to the Backend. Every waiter gets one answer
 // through u.target.
 func (u *submitter) submitTransfers(waiters []*waiter) {

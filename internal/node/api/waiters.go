@@ -19,6 +19,8 @@ type waiter struct {
 	searchedAt time.Time
 	// submittedHeight was accepted before Backend.Submit.
 	submittedHeight uint64
+	// keyNumber is the keytable.Key.Number of Transfer.SenderKey.
+	keyNumber int
 
 	use chain.NonceUse
 	err error
@@ -141,6 +143,19 @@ func (t *waiterTable) answerDecisions(decisions []Decision) {
 		for t.firstWaiters[decisions[i].Payment] != nil {
 			t.answerWaiter(t.firstWaiters[decisions[i].Payment], decisions[i].Use, nil, false)
 		}
+	}
+}
+
+// refuseKeys answers the waiters for payment whose keys have a number up to keyNumber.
+func (t *waiterTable) refuseKeys(payment chain.Payment, keyNumber int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for w := t.firstWaiters[payment]; w != nil; {
+		next := w.next
+		if w.keyNumber <= keyNumber && !w.wasSettled {
+			t.answerWaiter(w, chain.NonceUse{}, ErrKeyReplaced, false)
+		}
+		w = next
 	}
 }
 

@@ -111,11 +111,8 @@ func (v *verifiedUses) addRequestedUse(use chain.NonceUse) {
 
 // addBlock caches the uses in block if expected is one of them, and reports whether it is.
 func (v *verifiedUses) addBlock(generation uint32, block chain.ExecutedBlock, expected chain.NonceUse) (isFound bool) {
-	getUse := func(index int) chain.NonceUse {
-		return chain.NonceUse{Payment: block.Transfers[index].Payment, Height: block.Height, Outcome: block.Outcomes[index]}
-	}
 	for index := range block.Transfers {
-		isFound = isFound || getUse(index) == expected && expected.Outcome.UsesNonce()
+		isFound = isFound || block.GetNonceUse(index) == expected && expected.Outcome.UsesNonce()
 	}
 	if !isFound {
 		return false
@@ -131,7 +128,7 @@ func (v *verifiedUses) addBlock(generation uint32, block chain.ExecutedBlock, ex
 	v.generation = generation
 	v.addRequestedUse(expected)
 	for index := range block.Transfers {
-		if use := getUse(index); use.Outcome.UsesNonce() {
+		if use := block.GetNonceUse(index); use.Outcome.UsesNonce() {
 			v.uses[use.Payment.NonceKey()] = use
 		}
 	}

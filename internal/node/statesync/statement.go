@@ -17,7 +17,7 @@ const (
 	// statementReplyTime is the time after which an archive node replies with the entries that it has.
 	statementReplyTime = queryTimeout / 4
 	maxStatementLimit  = 1000
-	statementEntrySize = 8 + 4 + 4 + 4 + 3*8 + 1 + 8
+	statementEntrySize = 8 + 4 + 4 + 4 + 3*8 + 8 + 1 + 1
 )
 
 // statementMessage is both the request and the reply. Its statement is binary, since a
@@ -46,7 +46,10 @@ func encodeStatement(statement chain.Statement) []byte {
 		for _, field := range []uint64{entry.Amount, entry.Nonce, entry.Reference, uint64(entry.TimeMs)} {
 			buffer = binary.BigEndian.AppendUint64(buffer, field)
 		}
-		buffer = append(buffer, byte(entry.Outcome))
+		key := entry.PublicKey.AppendEncoded(nil)
+		if buffer = append(append(buffer, byte(entry.Outcome), byte(len(key))), key...); entry.IsOpening() {
+			buffer = binary.BigEndian.AppendUint32(buffer, entry.OpenedAccount)
+		}
 	}
 	return buffer
 }
@@ -55,11 +58,18 @@ func decodeStatement(data []byte) (chain.Statement, error) {
 	reader := wire.NewReader(data)
 	statement := chain.Statement{Account: reader.ReadUint32(), LastHeight: reader.ReadUint64(), Limit: int(reader.ReadUint32()), Next: readLocation(&reader)}
 	for range reader.ReadCount(statementEntrySize) {
-		statement.Entries = append(statement.Entries, chain.StatementEntry{
+		entry := chain.StatementEntry{
 			Location: readLocation(&reader),
 			Payment:  chain.Payment{From: reader.ReadUint32(), To: reader.ReadUint32(), Amount: reader.ReadUint64(), Nonce: reader.ReadUint64(), Reference: reader.ReadUint64()},
 			TimeMs:   int64(reader.ReadUint64()), Outcome: chain.Outcome(reader.ReadUint8()),
-		})
+		}
+		if reader.ReadUint8() > 0 {
+			entry.PublicKey = chain.NewPublicKey(reader.ReadHash())
+		}
+		if entry.IsOpening() {
+			entry.OpenedAccount = reader.ReadUint32()
+		}
+		statement.Entries = append(statement.Entries, entry)
 	}
 	if statement.Limit > maxStatementLimit || len(statement.Entries) > statement.Limit {
 		reader.Fail("the statement has %d entries and limit %d, expected at most %d", len(statement.Entries), statement.Limit, maxStatementLimit)
@@ -135,8 +145,8 @@ func (c *Client) fetchStatement(ctx context.Context, peer chain.ValidatorID, req
 func checkStatementReply(request, reply chain.Statement) error {
 	isValid, next := reply.Account == request.Account && reply.LastHeight == request.LastHeight && reply.Limit == request.Limit, request.Next
 	for _, entry := range reply.Entries {
-		isValid = isValid && (entry.From == request.Account || entry.To == request.Account) && !entry.IsBefore(next) &&
-			entry.Outcome >= chain.Accepted && entry.Outcome <= chain.NonceExpired
+		isValid = isValid && (entry.From == request.Account || entry.GetReceiver(entry.OpenedAccount) == request.Account) && !entry.IsBefore(next) &&
+			(entry.Outcome.UsesNonce() || entry.Outcome == chain.NonceUsed || entry.Outcome == chain.NonceExpired)
 		next = chain.Location{Height: entry.Height, Index: entry.Index + 1}
 	}
 	if !isValid || reply.Next.IsBefore(next) || (chain.Location{Height: request.LastHeight + 1}).IsBefore(reply.Next) {

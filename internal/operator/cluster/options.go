@@ -177,6 +177,7 @@ func (o UpOptions) mergeParameters(base chain.Parameters) chain.Parameters {
 		SnapshotStep: base.SnapshotStep, SnapshotBytes: base.SnapshotBytes, ExtraSnapshotDelay: base.ExtraSnapshotDelay,
 		Verify: cmp.Or(given.Verify, base.Verify), SignatureBudget: cmp.Or(given.SignatureBudget, base.SignatureBudget),
 		EvictionTimeoutMs: cmp.Or(given.EvictionTimeoutMs, base.EvictionTimeoutMs), BlockTransfers: cmp.Or(given.BlockTransfers, base.BlockTransfers),
+		OpenedAccounts: cmp.Or(given.OpenedAccounts, base.OpenedAccounts),
 	}
 }
 

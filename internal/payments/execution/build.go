@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
@@ -13,7 +14,7 @@ import (
 //
 // It sets the header's Format, Rules, Height, Parent, Digest and OutcomesHash, and raises Epoch to the
 // parent's. The block holds the changes that take effect, and the first Parameters.BlockTransfers
-// candidates that can use their nonces. Each account's candidates are tried in nonce order. One that is
+// authorized candidates that can use their nonces. Each account's candidates are tried in nonce order. One that is
 // outside its nonce window is tried again once the nonce after its own is used.
 //
 // Both results are nil if no valid child exists: parent is on an abandoned branch, this release
@@ -46,19 +47,16 @@ func (s *State) BuildFromBatches(parent *Result, header chain.Header, changes []
 	}
 	capacity = min(capacity, s.genesis.Parameters.BlockTransfers)
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, capacity)
-	b := builder{overlay: result.overlay, transfers: make([]chain.Transfer, 0, capacity), outcomes: make([]chain.Outcome, 0, capacity)}
-	isInvalid := func(candidate chain.Transfer) bool {
-		return header.Format < candidate.GetMinFormat() || int(max(candidate.From, candidate.To)) >= s.genesis.AccountCount
-	}
+	b := builder{Result: result, height: header.Height, transfers: make([]chain.Transfer, 0, capacity), outcomes: make([]chain.Outcome, 0, capacity)}
 	candidates = slices.Clip(candidates)
 	for _, batch := range batches {
-		if header.Format == chain.Format0 || len(b.transfers)+len(batch.Transfers) > capacity || slices.ContainsFunc(batch.Transfers, isInvalid) {
+		if header.Format == chain.Format0 || len(b.transfers)+len(batch.Transfers) > capacity {
 			candidates = append(candidates, batch.Transfers...)
 		} else {
 			waiting = b.addBatch(batch, waiting)
 		}
 	}
-	b.addCandidates(slices.DeleteFunc(slices.Concat(waiting, candidates), isInvalid))
+	b.addCandidates(slices.DeleteFunc(slices.Concat(waiting, candidates), func(candidate chain.Transfer) bool { return header.Format < candidate.GetMinFormat() }))
 	waiting = slices.DeleteFunc(waiting, func(transfer chain.Transfer) bool {
 		return b.overlay.GetNonceState(transfer.NonceKey()) == ledger.NonceUsed
 	})
@@ -71,17 +69,23 @@ func (s *State) BuildFromBatches(parent *Result, header chain.Header, changes []
 
 // builder executes the transfers of a new block. The capacity of transfers is the block's limit.
 type builder struct {
-	overlay   *ledger.Overlay
+	*Result
+	height    uint64
 	transfers []chain.Transfer
 	outcomes  []chain.Outcome
 	parts     chain.PartList
 }
 
-// tryTransfer adds transfer if its nonce is unused, and returns the state that the nonce had.
+// tryTransfer adds transfer if it is authorized and its nonce is unused, and returns the state that the nonce had.
 func (b *builder) tryTransfer(transfer *chain.Transfer) ledger.NonceState {
+	if b.keys.CheckTransfer(transfer, b.height) != keytable.Authorized {
+		return ledger.NonceBarred
+	}
 	state := b.overlay.GetNonceState(transfer.NonceKey())
 	if state == ledger.NonceUnused {
-		b.transfers, b.outcomes = append(b.transfers, *transfer), append(b.outcomes, b.overlay.Apply(transfer.Payment))
+		outcome, openedAccount := b.applyPayment(&transfer.Payment, b.height)
+		b.transfers, b.outcomes = append(b.transfers, *transfer), append(b.outcomes, outcome)
+		b.transfers[len(b.transfers)-1].OpenedAccount = openedAccount
 	}
 	return state
 }

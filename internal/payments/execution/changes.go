@@ -23,7 +23,7 @@ func (s *State) applyChanges(base *tip, header *chain.Header, changes []chain.Ro
 	if err != nil {
 		return nil, nil, err
 	}
-	result := &Result{Roster: nextRoster, Schedule: base.schedule, Archives: base.archives, Ancestry: base.ancestry}
+	result := &Result{Roster: nextRoster, Schedule: base.schedule, Archives: base.archives, Ancestry: base.ancestry, keys: base.keys.NewChild()}
 	if base.format < chain.Format1 && header.Format >= chain.Format1 {
 		result.Archives = result.Archives.WithUnlistedHeight(base.height)
 	}

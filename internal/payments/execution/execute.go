@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
@@ -29,6 +30,7 @@ type Result struct {
 
 	// overlay is nil once the result is committed.
 	overlay *ledger.Overlay
+	keys    keytable.View
 	link    *link
 }
 
@@ -71,6 +73,7 @@ type tip struct {
 	schedule *activation.Schedule
 	archives *archiveset.Set
 	ancestry *ancestry.Accumulator
+	keys     *keytable.View
 	overlay  *ledger.Overlay
 	link     *link
 }
@@ -78,7 +81,7 @@ type tip struct {
 func (s *State) isSpeculative(result *Result) bool { return result != nil && result.Height > s.Height }
 
 func (s *State) getCommittedTip() tip {
-	return tip{s.Height, s.BlockID, s.Epoch, s.Format, s.Rules, s.GetDigest(s.Height), s.Roster, s.Schedule, s.Archives, s.Ancestry, nil, nil}
+	return tip{s.Height, s.BlockID, s.Epoch, s.Format, s.Rules, s.GetDigest(s.Height), s.Roster, s.Schedule, s.Archives, s.Ancestry, s.Keys.GetCommitted(), nil, nil}
 }
 
 func (s *State) resolveTip(parent *Result) (tip, error) {
@@ -90,7 +93,7 @@ func (s *State) resolveTip(parent *Result) (tip, error) {
 	}
 	return tip{
 		parent.Height, parent.ID, parent.Epoch, parent.Format, parent.Rules, parent.Digest,
-		parent.Roster, parent.Schedule, parent.Archives, parent.Ancestry, parent.overlay, parent.link,
+		parent.Roster, parent.Schedule, parent.Archives, parent.Ancestry, &parent.keys, parent.overlay, parent.link,
 	}, nil
 }
 
@@ -109,15 +112,14 @@ func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
 	if limit := s.genesis.Parameters.BlockTransfers; len(block.Transfers) > limit {
 		return nil, fmt.Errorf("block %d has %d transfers, over the limit of %d", block.Height, len(block.Transfers), limit)
 	}
-	if err := s.CheckAccounts(block.Transfers); err != nil {
-		return nil, err
-	}
 	result, _, err := s.applyChanges(&base, &block.Header, block.Changes)
 	if err != nil {
 		return nil, err
 	}
 	result.overlay = s.Ledger.NewOverlay(base.overlay, rules, len(block.Transfers))
-	result.Outcomes = result.overlay.ApplyAll(block.Transfers)
+	if err := result.executeTransfers(block); err != nil {
+		return nil, err
+	}
 	result.seal(&base, &block.Header, block.ID)
 	s.setResultBlock(result, block)
 	if !block.HasResult() {
@@ -163,10 +165,10 @@ func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, erro
 
 // seal computes Digest and links r to its ancestors. The digest's input is:
 //
-//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster "S" schedule "A" archives   from chain.Rules2 on
-//	parentDigest(32) blockID(32) effects(32) roster                                             under chain.Rules1
+//	parentDigest(32) rules(1) height(8) epoch(4) effects(32) roster "S" schedule "A" archives "K" keys   from chain.Rules2 on
+//	parentDigest(32) blockID(32) effects(32) roster                                                      under chain.Rules1
 //
-// The effects cover the outcomes, and the roster, the schedule and the archives are present only
+// The effects cover the outcomes, and the roster, the schedule, the archives and the summary of the key table are present only
 // if the block changed them.
 func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	identity := blockID[:]
@@ -183,6 +185,9 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 	}
 	if r.Archives != base.archives {
 		input = r.Archives.AppendEncoded(append(input, 'A'))
+	}
+	if summary := r.keys.GetSummary(); summary != base.keys.GetSummary() {
+		input = summary.AppendEncoded(append(input, 'K'))
 	}
 	r.Digest = chain.ComputeHash(input)
 	r.link = &link{parent: base.link, height: header.Height, parentID: base.id, digest: r.Digest}

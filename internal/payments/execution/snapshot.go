@@ -49,10 +49,10 @@ func (s *State) Encode() []byte {
 
 // NewEncoder returns the size of a snapshot's contents, and a function that writes them. s must not change in between.
 //
-//	encoding(1) length(4) rules(1) fields pages   from chain.Format1 on; length covers the rules and the fields
-//	encoding(1) rules(1) fields ledger            under chain.Format0, whose fields end with the schedule
-//	encoding(1) fields ledger                     under chain.Rules1, also without the schedule
-//	fields: genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry blockBytes(8)
+//	encoding(1) length(4) rules(1) fields keys pages   from chain.Format1 on; length covers the rules and the fields
+//	encoding(1) rules(1) fields ledger                 under chain.Format0, whose fields end with the schedule
+//	encoding(1) fields ledger                          under chain.Rules1, also without the schedule
+//	fields: genesisHash(32) height(8) blockID(32) epoch(4) digests(32*Depth) roster schedule archives ancestry blockBytes(8) keySummary
 func (s *State) NewEncoder() (size int64, write func(io.Writer) error) {
 	if !s.hasPages() {
 		prefix := []byte{format0Encoding, byte(s.Rules)}
@@ -69,8 +69,10 @@ func (s *State) NewEncoder() (size int64, write func(io.Writer) error) {
 	prefix := append(binary.BigEndian.AppendUint32([]byte{format1Encoding}, uint32(len(fields))), fields...)
 	snapshot, release := s.getLedgerSnapshot()
 	defer release()
-	return int64(len(prefix)) + snapshot.GetEncodedSize(), func(output io.Writer) error {
+	return int64(len(prefix)) + s.Keys.GetEncodedSize() + snapshot.GetEncodedSize(), func(output io.Writer) error {
 		if _, err := output.Write(prefix); err != nil {
+			return err
+		} else if err := s.Keys.WriteRecords(output); err != nil {
 			return err
 		}
 		snapshot, release := s.getLedgerSnapshot()
@@ -93,7 +95,8 @@ func (s *State) appendChainFields(buffer []byte) []byte {
 	if buffer = s.Schedule.AppendEncoded(buffer); s.Format == chain.Format0 {
 		return buffer
 	}
-	return binary.BigEndian.AppendUint64(s.Ancestry.AppendEncoded(s.Archives.AppendEncoded(buffer)), s.blockBytes)
+	buffer = binary.BigEndian.AppendUint64(s.Ancestry.AppendEncoded(s.Archives.AppendEncoded(buffer)), s.blockBytes)
+	return s.Keys.GetSummary().AppendEncoded(buffer)
 }
 
 // ComputeCommitment returns the SnapshotHash that a block of version carrier has for this state.

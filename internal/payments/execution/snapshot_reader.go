@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
@@ -36,11 +37,11 @@ func (s Summary) CheckCarrier(carrier *chain.Header) error {
 	return nil
 }
 
-// ReadSummary hashes a snapshot's contents. From chain.Format1 on, its memory does not depend on the number of accounts.
+// ReadSummary hashes a snapshot's contents. From chain.Format1 on, its memory does not depend on the number of genesis accounts.
 func ReadSummary(genesis *chain.Genesis, input io.Reader) (Summary, error) {
 	var ledgerHash chain.Hash
-	state, err := readSnapshot(genesis, input, func(*State) (err error) {
-		ledgerHash, err = ledger.HashPages(input, genesis.AccountCount)
+	state, err := readSnapshot(genesis, input, func(state *State) (err error) {
+		ledgerHash, err = ledger.HashPages(input, state.GetKeys(nil).CountAccounts())
 		return err
 	})
 	if err != nil {
@@ -54,7 +55,7 @@ func ReadSummary(genesis *chain.Genesis, input io.Reader) (Summary, error) {
 // ReadState reverses NewEncoder.
 func ReadState(genesis *chain.Genesis, input io.Reader) (*State, error) {
 	return readSnapshot(genesis, input, func(state *State) (err error) {
-		state.Ledger, err = ledger.ReadPages(input, genesis.AccountCount)
+		state.Ledger, err = ledger.ReadPages(input, state.GetKeys(nil).CountAccounts())
 		return err
 	})
 }
@@ -99,7 +100,7 @@ func readSnapshot(genesis *chain.Genesis, input io.Reader, readPages func(*State
 	if err != nil {
 		return nil, err
 	}
-	state, err := decodeFields(genesis, encoding[0], fields.Bytes())
+	state, err := decodeFields(genesis, encoding[0], fields.Bytes(), input)
 	if err != nil || !state.hasPages() {
 		return state, err
 	}
@@ -112,8 +113,8 @@ func readSnapshot(genesis *chain.Genesis, input io.Reader, readPages func(*State
 	return state, nil
 }
 
-// decodeFields also decodes the ledger of a state without pages.
-func decodeFields(genesis *chain.Genesis, encoding byte, data []byte) (*State, error) {
+// decodeFields also decodes the ledger of a state without pages, or reads the key table of one with pages from input.
+func decodeFields(genesis *chain.Genesis, encoding byte, data []byte, input io.Reader) (*State, error) {
 	reader, state := wire.NewReader(data), newEmptyState(genesis)
 	if encoding != rules1Encoding {
 		if state.Rules = chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
@@ -131,8 +132,10 @@ func decodeFields(genesis *chain.Genesis, encoding byte, data []byte) (*State, e
 	if encoding != rules1Encoding {
 		state.Schedule = activation.Read(&reader)
 	}
+	var keySummary keytable.Summary
 	if encoding == format1Encoding {
 		state.Format, state.Archives, state.Ancestry, state.blockBytes = chain.Format1, archiveset.Read(&reader), ancestry.Read(&reader), reader.ReadUint64()
+		keySummary = keytable.ReadSummary(&reader)
 	} else {
 		state.Ledger, state.Ancestry = ledger.Read(&reader, genesis.AccountCount), state.newAccumulator(state.Height, state.BlockID, state.Epoch)
 	}
@@ -141,6 +144,10 @@ func decodeFields(genesis *chain.Genesis, encoding byte, data []byte) (*State, e
 	}
 	if head := state.Ancestry.GetHead(); head != (ancestry.Head{Height: state.Height, BlockID: state.BlockID, Epoch: state.Epoch}) {
 		return nil, fmt.Errorf("its ancestry ends at block %d (%s), expected block %d (%s)", head.Height, head.BlockID, state.Height, state.BlockID)
+	}
+	var err error
+	if state.Keys, err = keytable.Read(genesis, input, keySummary); err != nil {
+		return nil, err
 	}
 	return state, nil
 }

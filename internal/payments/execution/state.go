@@ -1,4 +1,4 @@
-// Package execution is the replicated state machine: the ledger, the roster, the archive set and the
+// Package execution is the replicated state machine: the ledger, the keys, the roster, the archive set and the
 // ancestry at one accepted height, and the digests with which validators compare their results.
 //
 // Execute and Build compute the Result of a block on top of uncommitted ancestors, and Commit
@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
@@ -31,6 +32,8 @@ type State struct {
 	// Ledger is nil in the result of Freeze, which has Frozen instead.
 	Ledger *ledger.Ledger
 	Frozen *ledger.Snapshot
+	// Keys has the opened accounts and the replaced keys. It is empty under chain.Format0.
+	Keys   *keytable.Table
 	Roster *roster.Roster
 	// Schedule says which version the next block has.
 	Schedule *activation.Schedule
@@ -65,7 +68,7 @@ func (s *State) newAccumulator(height uint64, blockID chain.Hash, epoch uint32) 
 // newEmptyState sets the fields that the oldest snapshot format lacks.
 func newEmptyState(genesis *chain.Genesis) *State {
 	return &State{
-		Rules: chain.Rules1, Schedule: activation.GetInitial(), Archives: &archiveset.Set{},
+		Rules: chain.Rules1, Schedule: activation.GetInitial(), Archives: &archiveset.Set{}, Keys: keytable.New(genesis),
 		genesis: genesis, ruleTable: ledger.DefaultRuleTable(), buildFormat: chain.CurrentFormat,
 	}
 }
@@ -82,16 +85,6 @@ func (s *State) GetDigest(height uint64) chain.Hash { return s.digests[height%ui
 
 // GetExpectedDigest returns the Digest of a version-1 block at one of the next Depth heights.
 func (s *State) GetExpectedDigest(blockHeight uint64) chain.Hash { return s.GetDigest(blockHeight) }
-
-// CheckAccounts checks that transfers name only accounts that exist.
-func (s *State) CheckAccounts(transfers []chain.Transfer) error {
-	for i := range transfers {
-		if account := max(transfers[i].From, transfers[i].To); int(account) >= s.genesis.AccountCount {
-			return fmt.Errorf("transfer %d names account %d, but there are %d accounts", i, account, s.genesis.AccountCount)
-		}
-	}
-	return nil
-}
 
 // Apply executes and commits the accepted block at Height+1. After an error the state is unchanged.
 func (s *State) Apply(block *chain.Block) (chain.ExecutedBlock, error) {
@@ -110,6 +103,7 @@ func (s *State) Commit(result *Result) {
 		panic(fmt.Sprintf("execution: block %d is committed already, or does not extend block %d (%s)", result.Height, s.Height, s.BlockID))
 	}
 	s.Ledger.Commit(result.overlay)
+	s.Keys.Commit(&result.keys)
 	if s.IsSnapshotDue() {
 		s.blockBytes = 0
 	}
@@ -130,7 +124,7 @@ func (s *State) IsSnapshotDue() bool {
 // Clone returns a copy that shares nothing mutable with s, and is not frozen. It copies every account.
 func (s *State) Clone() *State {
 	clone := *s
-	if clone.digests = slices.Clone(s.digests); s.Frozen != nil {
+	if clone.digests, clone.Keys = slices.Clone(s.digests), s.Keys.Clone(); s.Frozen != nil {
 		clone.Ledger, clone.Frozen = s.Frozen.Restore(), nil
 	} else {
 		clone.Ledger = s.Ledger.Clone()
@@ -142,5 +136,6 @@ func (s *State) Clone() *State {
 func (s *State) Freeze() *State {
 	frozen := *s
 	frozen.Ledger, frozen.Frozen, frozen.digests = nil, s.Ledger.TakeSnapshot(), slices.Clone(s.digests)
+	frozen.Keys = s.Keys.Freeze()
 	return &frozen
 }

@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"unsafe"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/memory"
 )
 
@@ -22,7 +23,11 @@ func allocateAccounts(count int) []account {
 	if size >= minCollectedBytes {
 		debug.FreeOSMemory() // A ledger that the new one replaces may not have been collected yet.
 	}
-	accounts := make([]account, count)
+	spareCount := 0
+	if size >= minCollectedBytes {
+		spareCount = chain.MaxOpenedAccounts // Openings then never move the array. Untouched pages cost no memory.
+	}
+	accounts := make([]account, count, count+spareCount)
 	if size >= 2*hugePageBytes {
 		// With small pages, most reads of an account also miss the TLB. The runtime aligns a large allocation to 8 KiB.
 		memory.AdviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&accounts[0])), size))

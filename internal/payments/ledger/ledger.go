@@ -2,7 +2,7 @@
 //
 // Execution is deterministic: equal genesis accounts and equal transfers give equal outcomes and
 // equal encodings, however the transfers are split into blocks. The total supply never changes.
-// Callers check signatures and that account indexes are in range.
+// Callers check signatures, and that the accounts of the transfers exist.
 //
 // Transfers execute on an Overlay, under the Rules of one version, and Commit writes the overlay
 // to the Ledger. Commit and Apply need exclusive access, but a Snapshot may be read meanwhile.

@@ -21,13 +21,16 @@ const (
 	// while the account can borrow no more. It becomes NonceUnused when a nonce next to it is used
 	// or another gap closes. It is never stored.
 	NonceWaiting
+	// NonceBarred is an unused nonce of a transfer whose key is not in force, or whose receiver does not exist yet.
+	// Another transfer may use it. Only package execution returns it.
+	NonceBarred
 )
 
 const maxNonce = math.MaxUint64
 
 // GetNextNonce returns the highest nonce that the account at index has used plus one, or 0 if it
 // has used none. The result saturates at 2^64-1, even if that nonce is used.
-func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.accounts[index].nextNonce }
+func (l *Ledger) GetNextNonce(index uint32) uint64 { return l.getAccount(index).nextNonce }
 
 // GetNonceState returns the stored state of one nonce, which is never NonceWaiting.
 func (l *Ledger) GetNonceState(key chain.NonceKey) NonceState {

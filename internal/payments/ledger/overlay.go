@@ -22,6 +22,8 @@ type Overlay struct {
 	rules  Rules
 	overlayBuffers
 	totals gapTotals
+	// accountCount is the number of accounts after this block, or 0 if it opens none.
+	accountCount int
 	// flattened, if set, replaces base and every ancestor. See flatten.
 	flattened *Ledger
 
@@ -107,8 +109,12 @@ func (o *Overlay) writeTo(target *Ledger) {
 	target.registry.mutex.Lock()
 	defer target.registry.mutex.Unlock()
 	target.registry.saveAccounts(o.changes)
+	target.growAccounts(o.accountCount)
 	for i := range o.changes {
 		change := &o.changes[i]
+		if int(change.index) >= len(target.accounts) && change.account == (account{}) {
+			continue // It was loaded for an opening that did not get this index.
+		}
 		stored := &target.accounts[change.index]
 		target.addToSupply(stored.balance, change.balance)
 		stored.balance, target.pageVersions[change.index/pageLength] = change.balance, target.version
@@ -151,7 +157,7 @@ func (o *Overlay) getBase() *Ledger {
 func (o *Overlay) getAccount(index uint32) account {
 	change, base := o.findChange(index, false)
 	if change == nil {
-		return base.accounts[index]
+		return base.getAccount(index)
 	}
 	return change.account
 }
@@ -221,9 +227,9 @@ func (o *Overlay) Prefetch(transfers []chain.Transfer) {
 		o.positions[i], changes[sender].index, changes[receiver].index = [2]uint32{sender, receiver}, transfers[i].From, transfers[i].To
 	}
 	o.changes = changes[:o.indexes.count]
-	added, accounts := changes[loadedCount:o.indexes.count], o.getBase().accounts
+	added, base := changes[loadedCount:o.indexes.count], o.getBase()
 	for i := range added {
-		added[i].account = accounts[added[i].index]
+		added[i].account = base.getAccount(added[i].index)
 	}
 	if o.flattened == nil {
 		o.parent.overwriteAccounts(added)

@@ -44,6 +44,9 @@ func (s *Snapshot) visitDigests(segmentIndex int, visit func([]pageDigest)) {
 	defer s.registry.digestMutex.Unlock()
 	firstPage := segmentIndex * segmentPageCount
 	versions := s.pageVersions[firstPage:min(firstPage+segmentPageCount, len(s.pageVersions))]
+	if missingCount := len(s.pageVersions) - len(s.registry.digests); missingCount > 0 {
+		s.registry.digests = append(s.registry.digests, make([]pageDigest, missingCount)...)
+	}
 	digests := s.registry.digests[firstPage:][:len(versions)]
 	var changedMask uint64
 	for pageIndex, version := range versions {

@@ -89,6 +89,9 @@ func (r *snapshotRegistry) saveAccounts(changes []changedAccount) {
 }
 
 func (s *Snapshot) saveAccount(index uint32) {
+	if int(index) >= len(s.accounts) {
+		return
+	}
 	segmentIndex := int(index / segmentLength)
 	segment := &s.segments[segmentIndex]
 	if segment.copied != nil {

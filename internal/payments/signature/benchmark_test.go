@@ -76,7 +76,7 @@ func (v libraryVerifier) verifyAll(transfers []chain.Transfer) bool {
 
 func BenchmarkVerifyAll(b *testing.B) {
 	load := getWorkload()
-	library := namedVerifier{"library", &Verifier{libraryVerifier{portableVerifier{testGenesisHash, load.accounts}}}}
+	library := namedVerifier{"library", &Verifier{libraryVerifier{portableVerifier{testGenesisHash, load.accounts}}, load.accounts}}
 	for _, distribution := range []string{"distinct", "zipf"} {
 		for _, batchSize := range []int{1, 2, 8, 12, 16, 50, 500, 1000, 4096} {
 			for _, verifier := range append(buildVerifiers(load.accounts), library) {

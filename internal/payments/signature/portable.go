@@ -48,11 +48,11 @@ func (v portableVerifier) verifyEquation(transfers []chain.Transfer) bool {
 	randomBytes := make([]byte, coefficientSize*len(transfers))
 	_, _ = rand.Read(randomBytes) // It never fails.
 	var equation termList
-	baseSum, keySums := scalar.New(), make(map[uint32]*scalar.Scalar, len(transfers))
+	baseSum, keySums := scalar.New(), make(map[signer]*scalar.Scalar, len(transfers))
 	for index := range transfers {
 		key, message, signature, _ := v.getArguments(&transfers[index])
 		encodedR, encodedS := signature[:curve.CompressedPointSize], signature[curve.CompressedPointSize:]
-		sender := transfers[index].From
+		sender := signer{transfers[index].From, transfers[index].SenderKey}
 		if keySums[sender] == nil {
 			keySums[sender] = equation.addTerm(key)
 		}
@@ -74,6 +74,12 @@ func (v portableVerifier) verifyEquation(transfers []chain.Transfer) bool {
 	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points).IsSmallOrder()
 }
 
+// signer identifies one key of one account.
+type signer struct {
+	account uint32
+	key     chain.PublicKey
+}
+
 // termList holds the terms of a multiscalar multiplication.
 type termList struct {
 	scalars []*scalar.Scalar
@@ -91,6 +97,6 @@ func (t *termList) addTerm(encoding []byte) *scalar.Scalar {
 }
 
 func (v portableVerifier) getArguments(transfer *chain.Transfer) (key ed25519.PublicKey, message, signature []byte, options *ed25519.Options) {
-	signedBytes := transfer.SignedBytes(v.genesisHash)
-	return v.accounts.GetPublicKey(transfer.From)[:], signedBytes[:], transfer.Signature[:], zip215
+	signedBytes, senderKey := transfer.SignedBytes(v.genesisHash), transfer.GetSenderKey(v.accounts)
+	return senderKey[:], signedBytes[:], transfer.Signature[:], zip215
 }

@@ -46,7 +46,7 @@ func (v *vectorVerifier) buildEntries(transfers []chain.Transfer) []vector.Entry
 	entries := make([]vector.Entry, len(transfers))
 	// The keys have a loop of their own, so that their cache misses overlap.
 	for index := range transfers {
-		entries[index].PublicKey = *v.accounts.GetPublicKey(transfers[index].From)
+		entries[index].PublicKey = transfers[index].GetSenderKey(v.accounts)
 	}
 	for index := range transfers {
 		entries[index].Signature, entries[index].Message = transfers[index].Signature, transfers[index].SignedBytes(v.genesisHash)

@@ -29,7 +29,7 @@ type namedVerifier struct {
 // buildVerifiers returns the portable implementation, and the one that this processor selects.
 func buildVerifiers(accounts chain.Accounts) []namedVerifier {
 	return []namedVerifier{
-		{"portable", &Verifier{portableVerifier{testGenesisHash, accounts}}},
+		{"portable", &Verifier{portableVerifier{testGenesisHash, accounts}, accounts}},
 		{"selected", NewVerifier(testGenesisHash, accounts)},
 	}
 }

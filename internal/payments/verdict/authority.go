@@ -3,8 +3,9 @@
 // A build is a binary together with its verifier backend. A validator that has verified a batch issues a
 // chain.Verdict on it, whose tag is:
 //
-//	digest = SHA-256(key(32) genesisHash(32) entry...)
-//	entry  = reference(8) from(4) to(4) amount(8) nonce(8) signature(64) publicKey(32)
+//	digest = SHA-256(key(32) genesisHash(32) entry... change... changeCount(4))
+//	entry  = reference(8) from(4) to(4) amount(8) nonce(8) signature(64) senderKey(32)
+//	change = index(4) publicKey(32), for each account change
 //	tag    = the first 16 bytes of SHA-256(digest machine(8))
 //
 // The key is derived from the build and never leaves the process, so no other build can compute a tag that this
@@ -38,13 +39,13 @@ func (k Key) GetBuild() uint64 {
 	return binary.BigEndian.Uint64(hash[:]) | 1
 }
 
-// PublicKeys holds the accounts' keys. It must be safe for concurrent use.
+// PublicKeys holds the accounts' genesis keys. It must be safe for concurrent use.
 type PublicKeys interface {
 	GetPublicKey(account uint32) *[32]byte
 }
 
-// Authority issues and counts the verdicts of one process. It is immutable. Callers check that the
-// From account of each transfer exists.
+// Authority issues and counts the verdicts of one process. It is immutable. Callers check that each
+// transfer has a SenderKey or a sender in the genesis.
 type Authority struct {
 	Key         Key
 	Machine     uint64
@@ -86,7 +87,8 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 	hasher.Write(a.Key[:])
 	hasher.Write(a.GenesisHash[:])
 	var buffer [entriesPerWrite * entrySize]byte
-	var senders [entriesPerWrite]uint32
+	var assembled [entriesPerWrite]*chain.Transfer
+	var changes []byte
 	for index, skippedCount, total := 0, 0, len(executed)+len(part.Skipped); index < total; {
 		count := min(total-index, entriesPerWrite)
 		for position := range count {
@@ -97,13 +99,21 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 				transfer = &executed[index-skippedCount]
 			}
 			encodeEntry((*[entrySize]byte)(buffer[position*entrySize:]), transfer)
-			senders[position], index = transfer.From, index+1
+			if transfer.IsAccountChange() {
+				changes = transfer.PublicKey.AppendEncoded(binary.BigEndian.AppendUint32(changes, uint32(index)))
+			}
+			assembled[position], index = transfer, index+1
 		}
-		for position, sender := range senders[:count] {
-			*(*[32]byte)(buffer[(position+1)*entrySize-32:]) = *a.PublicKeys.GetPublicKey(sender)
+		for position, transfer := range assembled[:count] {
+			if key := (*[32]byte)(buffer[(position+1)*entrySize-32:]); transfer.SenderKey.IsZero() {
+				*key = *a.PublicKeys.GetPublicKey(transfer.From)
+			} else {
+				*key = transfer.SenderKey.Bytes()
+			}
 		}
 		hasher.Write(buffer[:count*entrySize])
 	}
+	hasher.Write(binary.BigEndian.AppendUint32(changes, uint32(len(changes)/(4+chain.PublicKeySize))))
 	hasher.Sum(digest[:0])
 	return digest
 }

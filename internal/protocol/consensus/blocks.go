@@ -119,6 +119,7 @@ func (c *Chain) attachBlock(node, parent *Node) (isValid bool) {
 	if node.Result.Roster != c.GetRoster(parent) {
 		c.rosterChangeHeight = max(c.rosterChangeHeight, node.Height+c.step.Parameters.Depth)
 	}
+	c.rosterChangeHeight = max(c.rosterChangeHeight, c.state.GetKeys(node.Result).GetLastKeyHeight())
 	return true
 }
 

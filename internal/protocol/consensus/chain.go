@@ -38,7 +38,7 @@ type Chain struct {
 	shortcutAt time.Duration
 	// urgentHeights lists, lowest first, the heights that somebody waits for and whose acceptance is not yet in a batch.
 	urgentHeights []uint64
-	// rosterChangeHeight is the height at which the last known roster change takes effect.
+	// rosterChangeHeight is the height at which the last known change of the roster or of a key takes effect.
 	rosterChangeHeight uint64
 	// decisionTime is how long the last decided block took from its arrival.
 	decisionTime time.Duration
@@ -128,7 +128,7 @@ func (c *Chain) GetRoster(node *Node) *roster.Roster {
 	return node.Result.Roster
 }
 
-// AwaitsRosterChange reports whether a roster change needs more blocks after parent to take effect.
+// AwaitsRosterChange reports whether a change of the roster or of a key needs more blocks after parent to take effect.
 func (c *Chain) AwaitsRosterChange(parent *Node) bool { return parent.Height < c.rosterChangeHeight }
 
 // GetDecisionTime returns how long the last block took to be decided, or the oldest undecided one

@@ -13,6 +13,7 @@ type (
 	Datagram  = step.Datagram
 	Message   = step.Message
 	Decision  = step.Decision
+	Refusal   = step.Refusal
 	Stage     = step.Stage
 	StageTime = step.StageTime
 	Counters  = step.Counters
@@ -39,4 +40,5 @@ var (
 	ErrPoolFull     = forward.ErrPoolFull
 	ErrAccountFull  = forward.ErrAccountFull
 	ErrNonceSettled = forward.ErrNonceSettled
+	ErrKeyReplaced  = forward.ErrKeyReplaced
 )

@@ -9,8 +9,8 @@ import (
 	"rowena.example/snownet/internal/protocol/membership"
 )
 
-// Submit takes a client's transfer, whose accounts and signature the caller has checked, and keeps
-// it until Output.Decided lists it. age is the time since the client first sent it to any node.
+// Submit takes a client's transfer, whose signature the caller has checked, and keeps
+// it until Output.Decided or Output.Refused lists it. age is the time since the client first sent it to any node.
 // Submitting a pending transfer again changes nothing.
 func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Duration) error {
 	e.setTime(now)
@@ -83,6 +83,14 @@ func (e *Engine) ConfirmSynced(now time.Duration, batchNumber uint64) {
 
 // IsPending reports whether payment was submitted here and has no answer yet.
 func (e *Engine) IsPending(payment chain.Payment) bool { return e.forwarder.IsPending(payment) }
+
+// CountKeys is keytable.View.CountKeys for the end of the preferred chain.
+func (e *Engine) CountKeys(account uint32) int {
+	return e.GetState().GetKeys(e.chain.GetTip().Result).CountKeys(account)
+}
+
+// AwaitsKey reports whether payment is pending with a key that is not in force yet.
+func (e *Engine) AwaitsKey(payment chain.Payment) bool { return e.forwarder.AwaitsKey(payment) }
 
 // ConfirmSnapshot reports the hashes of the snapshot at height. The node diverges if an accepted
 // block carries another.

@@ -178,7 +178,7 @@ func (f *Forwarder) refreshBatches(parent *consensus.Node) {
 	var used []*queuedBatch
 	for _, batch := range candidates {
 		if slices.ContainsFunc(batch.Transfers, func(transfer chain.Transfer) bool {
-			state := f.getNonceState(parent, transfer.NonceKey())
+			state := f.getTransferState(parent, &transfer)
 			return state == ledger.NonceUnused || state == ledger.NonceWaiting
 		}) {
 			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
@@ -49,9 +50,9 @@ func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer)
 	return transfers
 }
 
-// AdoptPending makes a verified transfer pending that was admitted earlier, unless its nonce is settled.
+// AdoptPending makes a verified transfer pending that was admitted earlier, unless its nonce is settled, or a recovery has dropped its accounts or its key.
 func (f *Forwarder) AdoptPending(transfer *PendingTransfer) {
-	if !f.isSettled(transfer.NonceKey()) && !f.pending.Contains(transfer.Payment) {
+	if !f.isSettled(transfer.NonceKey()) && !f.pending.Contains(transfer.Payment) && f.getDurableAuthority(&transfer.Transfer) != keytable.Unknown {
 		f.pending.Adopt(f.step.Now, &transfer.Transfer, f.step.Now-transfer.Age, transfer.IsAdopted)
 	}
 }
@@ -193,7 +194,7 @@ func (f *Forwarder) admitDelegated(transfer *chain.Transfer, age time.Duration) 
 		return false
 	case f.isSettled(key) || f.pending.Contains(transfer.Payment):
 		return true
-	case f.pending.CountExempt()+f.delegation.unverifiedCount >= MaxAdopted:
+	case f.pending.CountExempt()+f.delegation.unverifiedCount >= MaxAdopted, f.getDurableAuthority(transfer) == keytable.Unknown:
 		return false
 	}
 	f.delegation.unverifiedCount++

@@ -27,7 +27,11 @@ func (f *Forwarder) FindWorkEvidence() []chain.Transfer {
 // VerifyNotice reports whether notice, whose accounts the caller has checked, can be obeyed at once. If not,
 // ConfirmTransfers returns it once its transfer has proved valid.
 func (f *Forwarder) VerifyNotice(notice *chain.Block) (isVerified bool) {
-	if len(notice.Transfers) == 0 || f.pool.containsSigned(&notice.Transfers[0]) {
+	if len(notice.Transfers) == 0 {
+		return true
+	} else if tip := f.chain.GetTip(); !f.isAuthorized(tip, &notice.Transfers[0], tip.Height+1) {
+		return false
+	} else if f.pool.containsSigned(&notice.Transfers[0]) {
 		return true
 	}
 	if box := &f.inbox; len(box.recent) <= maxInboxSize {
@@ -38,19 +42,26 @@ func (f *Forwarder) VerifyNotice(notice *chain.Block) (isVerified bool) {
 
 func (l *link) containsSigned(transfer *chain.Transfer) bool {
 	entry := l.FindPayment(transfer.Payment)
-	return entry != nil && entry.Signature == transfer.Signature
+	return entry != nil && entry.Signature == transfer.Signature && entry.SenderKey == transfer.SenderKey
 }
 
 // updateSignature reports whether l holds the payment of transfer. If that was left out of the blocks, it sends the
 // payment again with the new signature, since the peers may have found the old one invalid. Otherwise the first
-// signature stays, by which a later client sees that the payment is not its own.
+// signature stays, by which a later client sees that the payment is not its own. A signature with a newer key always replaces it.
 func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld bool) {
 	entry := l.FindPayment(transfer.Payment)
-	if entry != nil && entry.Signature != transfer.Signature && f.isLeftOut(entry) {
-		entry.Signature = transfer.Signature
+	if entry == nil {
+		return false
+	}
+	isReplaced := entry.Signature != transfer.Signature && f.isLeftOut(entry)
+	if entry.SenderKey != transfer.SenderKey {
+		isReplaced = f.getKeyNumber(transfer) > f.getKeyNumber(&entry.Transfer)
+	}
+	if isReplaced {
+		entry.Signature, entry.SenderKey, entry.NonceCache = transfer.Signature, transfer.SenderKey, mempool.NonceCache{}
 		l.Requeue(f.step.Now, entry)
 	}
-	return entry != nil
+	return true
 }
 
 // isLeftOut reports whether entry is undecided although the chain has had room for it for several blocks.

@@ -85,12 +85,12 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View, verif
 // Submit takes a client's transfer, which the client first sent age ago.
 func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	now, tip := f.step.Now, f.chain.GetTip()
-	state, isRecent := f.getNonceState(tip, transfer.NonceKey()), age < mempool.OverdueAge
-	switch {
-	case (state == ledger.NonceUsed || state == ledger.NonceExpired) && f.isSettled(transfer.NonceKey()):
+	state, isRecent := f.getTransferState(tip, transfer), age < mempool.OverdueAge
+	// The nonce comes before the key, or the retry of a paid transfer would look unpaid.
+	if (state == ledger.NonceUsed || state == ledger.NonceExpired) && f.isSettled(transfer.NonceKey()) {
 		return ErrNonceSettled
-	case f.updateSignature(&f.pending, transfer):
-		return nil
+	} else if err := f.checkKey(transfer); err != nil || f.updateSignature(&f.pending, transfer) {
+		return err
 	}
 	if err := f.checkRoom(transfer.NonceKey(), state, isRecent); err != nil {
 		f.noteRefusal()
@@ -135,10 +135,14 @@ func (f *Forwarder) getNonceState(parent *consensus.Node, key chain.NonceKey) le
 	return f.chain.GetState().GetNonceState(parent.Result, key)
 }
 
-// getEntryState is getNonceState for entry. A look-up in an account with many gaps costs as much as an execution.
+func (f *Forwarder) getTransferState(parent *consensus.Node, transfer *chain.Transfer) ledger.NonceState {
+	return f.chain.GetState().GetTransferState(parent.Result, transfer)
+}
+
+// getEntryState is getTransferState for entry. A look-up in an account with many gaps costs as much as an execution.
 func (f *Forwarder) getEntryState(parent *consensus.Node, entry *mempool.Entry) ledger.NonceState {
 	if tag := getBlockTag(parent); entry.NonceCache.BlockTag != tag {
-		entry.NonceCache = mempool.NonceCache{BlockTag: tag, State: f.getNonceState(parent, entry.NonceKey())}
+		entry.NonceCache = mempool.NonceCache{BlockTag: tag, State: f.getTransferState(parent, &entry.Transfer)}
 	}
 	return entry.NonceCache.State
 }
@@ -199,7 +203,7 @@ func (f *Forwarder) settleTransfers(block chain.ExecutedBlock) {
 		if f.pool.Remove(key); f.pending.FindFirst(key) == nil {
 			continue
 		}
-		use := chain.NonceUse{Payment: block.Transfers[i].Payment, Height: block.Height, Outcome: block.Outcomes[i]}
+		use := block.GetNonceUse(i)
 		for entry := range f.pending.Find(key) {
 			f.step.Output.Decided = append(f.step.Output.Decided, step.Decision{Payment: entry.Payment, Use: use})
 			f.step.RecordStage(step.StageTotal, entry.AddedAt)

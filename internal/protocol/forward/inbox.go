@@ -242,7 +242,7 @@ func (f *Forwarder) addToPool(arrived *arrival) {
 		return
 	}
 	entry := f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt)
-	if own := f.pending.FindFirst(arrived.NonceKey()); own != nil {
+	if own := f.pending.FindPayment(arrived.Payment); own != nil && own.SenderKey == arrived.SenderKey {
 		entry.NonceCache = own.NonceCache
 	}
 	if f.pool.listWork(entry); arrived.omittedBy != 0 {

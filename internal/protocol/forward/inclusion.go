@@ -36,10 +36,10 @@ func (f *Forwarder) getInclusionTimeout(l *link, entry *mempool.Entry) time.Dura
 	return min(timeout<<min(entry.Route.ResendCount, 4), maxInclusionTimeout)
 }
 
-// parkEntry sets aside a transfer that is in a preferred block, or that waits for earlier nonces.
+// parkEntry sets aside a transfer that is in a preferred block, or that waits for earlier nonces or for its key.
 func (f *Forwarder) parkEntry(l *link, entry *mempool.Entry, state ledger.NonceState) {
 	delay := time.Second
-	if state == ledger.NonceWaiting {
+	if state == ledger.NonceWaiting || state == ledger.NonceBarred {
 		delay = f.peers.GetBlockInterval()
 	}
 	entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed, AwaitsNonces: state == ledger.NonceWaiting}
@@ -98,6 +98,9 @@ func (f *Forwarder) checkEntries(l *link) {
 		case !entry.IsTaken():
 		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
 			f.expireTransfers(entry.NonceKey())
+		case state == ledger.NonceBarred:
+			waitingCount++
+			f.handleBarred(l, entry)
 		case state == ledger.NonceWaiting || state == ledger.NonceUnused && !f.reserveGap(l, &l.budget, tip, entry):
 			waitingCount++
 			if f.parkEntry(l, entry, ledger.NonceWaiting); f.isLookaheadDue(entry) && f.forwardsWaiting(l) {
@@ -107,7 +110,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			f.parkEntry(l, entry, state)
 		case route.To == 0:
 			l.Requeue(now, entry)
-		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(entry.NonceKey()):
+		case isPromised && isPool && route.To == tip.GetHeader().Proposer && route.PromisedHeight > f.crowdedHeight && f.isOmittedFromTip(&entry.Transfer):
 			if route.IsDisplaceable { // Only the promise for a usable transfer is binding.
 				l.Requeue(now, entry)
 				continue

@@ -317,7 +317,7 @@ func (f *Forwarder) takeBatch(l *link, size int, allowsOverdue bool) []*mempool.
 			f.parkEntry(l, entry, state)
 			return false
 		}
-		if state != ledger.NonceUsed && state != ledger.NonceExpired && f.isLookaheadDue(entry) {
+		if state != ledger.NonceUsed && state != ledger.NonceExpired && state != ledger.NonceBarred && f.isLookaheadDue(entry) {
 			entry.LookaheadAt, isUsable = f.step.Now, true
 		}
 		if isUsable = isUsable || f.isForwardable(entry, state); !isUsable {

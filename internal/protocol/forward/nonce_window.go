@@ -91,12 +91,14 @@ func (f *Forwarder) reserveGap(l *link, budget *gapBudget, parent *consensus.Nod
 	return true
 }
 
-// isOmittedFromTip reports whether key was usable at every position of the tip's block, and still is. A nonce that
+// isOmittedFromTip reports whether transfer was usable at every position of the tip's block, and still is. A nonce that
 // is usable after a block may have been outside its window when the proposer tried it.
-func (f *Forwarder) isOmittedFromTip(key chain.NonceKey) bool {
-	tip := f.chain.GetTip()
-	if isUnused := f.getNonceState(tip, key) == ledger.NonceUnused; !isUnused || tip.Block == nil {
+func (f *Forwarder) isOmittedFromTip(omitted *chain.Transfer) bool {
+	tip, key := f.chain.GetTip(), omitted.NonceKey()
+	if isUnused := f.getTransferState(tip, omitted) == ledger.NonceUnused; !isUnused || tip.Block == nil {
 		return isUnused
+	} else if !f.isAuthorized(tip, omitted, tip.Height) {
+		return false
 	}
 	accountTransferCount, usesAdjacentNonce := 0, false
 	for i := range tip.Block.Transfers {

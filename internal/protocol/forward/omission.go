@@ -25,7 +25,11 @@ func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.Valid
 	if len(omitted) == 0 {
 		return
 	}
-	batch := f.buildBatch(omitted[:min(len(omitted), message.MinTransfersPerDatagram)], 0)
+	count := message.MinTransfersPerDatagram
+	if slices.ContainsFunc(omitted, func(entry *mempool.Entry) bool { return entry.GetEncodedSize() > chain.ReferencedTransferSize }) {
+		count = message.TransferBytesPerDatagram / chain.MaxTransferSize
+	}
+	batch := f.buildBatch(omitted[:min(len(omitted), count)], 0)
 	batch.OmittedBy = accused
 	for _, slot := range f.peers.GetRoles().Backups {
 		if f.peers.IsSelf(slot) {
@@ -38,13 +42,13 @@ func (f *Forwarder) reportOmission(omitted []*mempool.Entry, accused chain.Valid
 
 // noteOmission takes a transfer of the pool that accused is said to have left out.
 func (f *Forwarder) noteOmission(pooled *chain.Transfer, accused chain.ValidatorID) {
-	if !f.isOmittedFromTip(pooled.NonceKey()) {
+	if !f.isOmittedFromTip(pooled) {
 		return
 	}
 	if f.omission.accused, f.omissionEvidence = accused, *pooled; f.omission.entry != nil {
 		return // The oldest evidence is the most likely to have reached the witnesses.
 	}
-	f.omission = omission{accused: accused, entry: f.pool.FindFirst(pooled.NonceKey()), shownAt: f.step.Now}
+	f.omission = omission{accused: accused, entry: f.pool.FindPayment(pooled.Payment), shownAt: f.step.Now}
 	for _, slot := range f.peers.GetRoles().Backups {
 		if !f.peers.IsSelf(slot) {
 			f.omission.witnesses = append(f.omission.witnesses, f.peers.GetID(slot))
@@ -58,13 +62,13 @@ func (f *Forwarder) TakeOmission() (accused chain.ValidatorID) {
 	if accused, o.accused = o.accused, 0; accused != 0 || o.entry == nil {
 		return accused
 	}
-	if f.getNonceState(tip, o.entry.NonceKey()) != ledger.NonceUnused || o.entry.IsOverdue(f.step.Now) {
+	if f.getTransferState(tip, &o.entry.Transfer) != ledger.NonceUnused || o.entry.IsOverdue(f.step.Now) {
 		*o = omission{}
 		return 0
 	}
 	// A block that arrives within two round trips may have been built before its proposer was shown the entry.
 	index := slices.Index(o.witnesses, tip.GetHeader().Proposer)
-	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || tip.Block.Flags.Has(chain.FlagFull) || !f.isOmittedFromTip(o.entry.NonceKey()) {
+	if index < 0 || tip.ArrivedAt < o.shownAt+2*f.peers.GetRoundTrip() || tip.Block.Flags.Has(chain.FlagFull) || !f.isOmittedFromTip(&o.entry.Transfer) {
 		return 0
 	}
 	o.witnesses, f.omissionEvidence = slices.Delete(o.witnesses, index, index+1), o.entry.Transfer

@@ -245,25 +245,27 @@ func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 func (q *Queue) Remove(key chain.NonceKey) (removedCount int) {
 	for entry := q.FindFirst(key); entry != nil; removedCount++ {
 		rival := findInList(entry.next, key)
-		q.byNonce.remove(entry)
-		if entry.isRemoved = true; entry.isExempt {
-			q.exemptCount--
-		}
+		q.RemoveEntry(entry)
 		entry = rival
 	}
-	if removedCount == 0 {
-		return 0
+	return removedCount
+}
+
+// RemoveEntry removes entry, and none of its rivals.
+func (q *Queue) RemoveEntry(entry *Entry) {
+	q.byNonce.remove(entry)
+	if entry.isRemoved = true; entry.isExempt {
+		q.exemptCount--
 	}
-	share := q.accounts[key.Account]
-	if share.count -= removedCount; share.count > 0 {
-		q.accounts[key.Account] = share
+	share := q.accounts[entry.From]
+	if share.count--; share.count > 0 {
+		q.accounts[entry.From] = share
 	} else {
-		delete(q.accounts, key.Account)
+		delete(q.accounts, entry.From)
 	}
-	if q.count -= removedCount; q.count == 0 && len(q.order) > MaxPending/8 {
+	if q.count--; q.count == 0 && len(q.order) > MaxPending/8 {
 		*q = Queue{capacity: q.capacity} // Only a node with a role needs the memory.
 	}
-	return removedCount
 }
 
 // All yields the entries in order of arrival. The loop may call Remove and Requeue.
@@ -301,7 +303,7 @@ func (q *Queue) CountWaiting() int { return len(q.recent) + min(len(q.oldest), l
 // Take returns up to limit waiting entries for which isUsable holds, at most overdueLimit of them
 // overdue, whose encodings fit in maxBytes. The others that it passes count as taken too.
 func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsable func(*Entry) bool) (taken []*Entry) {
-	for overdueCount := 0; len(taken) < limit && maxBytes >= chain.MaxTransferSize; {
+	for overdueCount := 0; len(taken) < limit && maxBytes >= chain.ReferencedTransferSize; {
 		hasRecent, hasOverdue := q.HasWaiting(now)
 		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/overdueDivisor)
 		source := &q.recent
@@ -310,6 +312,9 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsa
 		} else if takesOverdue {
 			source = &q.newest
 		} else if !hasRecent {
+			break
+		}
+		if (*source)[0].GetEncodedSize() > maxBytes {
 			break
 		}
 		entry := source.pop()

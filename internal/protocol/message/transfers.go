@@ -17,8 +17,8 @@ const (
 	// to at most TransferBytesPerDatagram.
 	TransfersPerDatagram     = datagramCapacity / (1 + chain.TransferSize + ageSize)
 	TransferBytesPerDatagram = datagramCapacity - TransfersPerDatagram*ageSize
-	// MinTransfersPerDatagram transfers fit in a datagram even if all have references.
-	MinTransfersPerDatagram = TransferBytesPerDatagram / chain.MaxTransferSize
+	// MinTransfersPerDatagram transfers fit in a datagram even if all have references, but no keys.
+	MinTransfersPerDatagram = TransferBytesPerDatagram / chain.ReferencedTransferSize
 	// TransfersPerMessage is the most that it holds on a stream. An Ack that refuses them all fits in a datagram.
 	TransfersPerMessage = 512
 )

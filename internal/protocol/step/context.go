@@ -43,7 +43,7 @@ func (c *Context) BeginOutput() {
 	c.Output = Output{
 		Datagrams: previous.Datagrams[:0], Messages: truncate(previous.Messages), Verify: truncate(previous.Verify),
 		Records: truncate(previous.Records), Executed: truncate(previous.Executed), Snapshots: truncate(previous.Snapshots),
-		Assemblies: truncate(previous.Assemblies), Decided: previous.Decided[:0], Arrivals: previous.Arrivals[:0], Stages: previous.Stages[:0],
+		Assemblies: truncate(previous.Assemblies), Decided: previous.Decided[:0], Refused: previous.Refused[:0], Arrivals: previous.Arrivals[:0], Stages: previous.Stages[:0],
 	}
 	c.payloads, c.isOutputTaken = c.payloads[:0], false
 }

@@ -65,6 +65,8 @@ type Output struct {
 	Snapshots []*execution.State
 	// Decided lists the transfers submitted here whose nonce was used or expired by Executed.
 	Decided []Decision
+	// Refused lists the transfers submitted here that no block can hold any more, since Executed has replaced their keys.
+	Refused []Refusal
 	// Arrivals lists the new blocks and chunks, for the driver's trace.
 	Arrivals []Arrival
 	// Stages lists durations for the driver's metrics.
@@ -89,6 +91,13 @@ type Decision struct {
 	// Use is the winner of the nonce. For an expired nonce, Use.Payment is Payment and Use.Outcome
 	// is chain.NonceExpired.
 	Use chain.NonceUse
+}
+
+// Refusal ends the submissions of Payment that are signed with the sender's keys up to the keytable.Key.Number KeyNumber.
+// One with a later key may still be accepted.
+type Refusal struct {
+	Payment   chain.Payment
+	KeyNumber int
 }
 
 // Stage names one step of a transfer's path.

@@ -152,8 +152,9 @@ func addToRun(run *index.Run, payload []byte) error {
 		return err
 	}
 	run.BeginBlock(ancestry.Head{Height: header.Height, BlockID: id, Epoch: header.Epoch})
-	_, err = scanPayload(payload, func(_ int, payment chain.Payment, outcome chain.Outcome) bool {
-		run.AddTransfer(payment, outcome)
+	_, err = scanPayload(payload, func(_ int, use chain.NonceUse) bool {
+		use.Payment.To = use.GetReceiver()
+		run.AddTransfer(use.Payment, use.Outcome)
 		return true
 	})
 	return err
@@ -207,7 +208,7 @@ func splitPayload(payload []byte) (encodedBlock, outcomes []byte, err error) {
 	return encodedBlock, outcomes, reader.Finish()
 }
 
-func scanPayload(payload []byte, visit func(index int, payment chain.Payment, outcome chain.Outcome) bool) (chain.Header, error) {
+func scanPayload(payload []byte, visit func(index int, use chain.NonceUse) bool) (chain.Header, error) {
 	encodedBlock, outcomes, err := splitPayload(payload)
 	if err != nil {
 		return chain.Header{}, err

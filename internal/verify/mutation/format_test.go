@@ -21,7 +21,7 @@ var formatBugs = []plantedBug{
 	},
 	{
 		"losing the reference of a forwarded transfer", "chain/transaction.go",
-		"decodePayment(data, reference)", "decodePayment(data, 0)",
+		"transfer.getTag())\n\t\t}\n", "transfer.getTag())\n\t\t}\n\t\ttransfer.Reference = 0\n",
 		"verify/sim", "TestFormatSwitchUnderFaults", "no client has signed",
 	},
 	{

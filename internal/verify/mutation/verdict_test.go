@@ -41,7 +41,7 @@ var verdictBugs = []plantedBug{
 	},
 	{
 		"leaving the public key out of a verdict", "payments/verdict/authority.go",
-		"a.PublicKeys.GetPublicKey(sender)", "a.PublicKeys.GetPublicKey(sender * 0)",
+		"a.PublicKeys.GetPublicKey(transfer.From)", "a.PublicKeys.GetPublicKey(0)",
 		"payments/verdict", "TestVerdictCoversEveryInput", "changed: key",
 	},
 	{

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 )
@@ -153,12 +154,16 @@ func (n *Network) StartFork(t testing.TB, keptHeight uint64, epoch uint32) *Netw
 	return fork
 }
 
+func (n *Network) isKeyReplaced(transfer *chain.Transfer) bool {
+	return n.state.GetKeys(nil).CheckTransfer(transfer, n.state.Height+1) == keytable.Replaced
+}
+
 func (n *Network) commitBlock(header chain.Header, changes []chain.RosterChange, transfers []chain.Transfer) {
 	block, result := n.state.Build(nil, header, changes, transfers)
 	n.state.Commit(result)
 	n.blocks = append(n.blocks, result.ExecutedBlock)
 	for i, transfer := range block.Transfers {
-		n.uses[transfer.NonceKey()] = chain.NonceUse{Payment: transfer.Payment, Height: block.Height, Outcome: result.Outcomes[i]}
+		n.uses[transfer.NonceKey()] = result.GetNonceUse(i)
 	}
 	for _, node := range n.Nodes {
 		node.publishState()
@@ -167,6 +172,10 @@ func (n *Network) commitBlock(header chain.Header, changes []chain.RosterChange,
 			use, isDecided := n.uses[transfer.NonceKey()]
 			if isDecided {
 				decisions = append(decisions, api.Decision{Payment: transfer.Payment, Use: use})
+				delete(node.ages, transfer.Payment)
+			} else if isDecided = n.isKeyReplaced(&transfer); isDecided {
+				number, _ := n.state.GetKeys(nil).FindKey(transfer.From, transfer.SenderKey, 0)
+				node.Server.PublishKeyRefusal(transfer.Payment, number)
 				delete(node.ages, transfer.Payment)
 			}
 			return isDecided

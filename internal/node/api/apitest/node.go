@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/payments/keytable"
 	"rowena.example/snownet/internal/payments/ledger"
 )
 
@@ -149,6 +150,8 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 			transfer := submission.Transfer
 			if _, isSettled := n.network.uses[transfer.NonceKey()]; isSettled {
 				failures[i] = api.ErrNonceSettled
+			} else if n.network.isKeyReplaced(&transfer) {
+				failures[i] = api.ErrKeyReplaced
 			} else if _, isPending := n.ages[transfer.Payment]; isPending {
 				failures[i] = api.ErrAlreadyPending
 			} else if len(n.pool) >= n.poolCapacity {
@@ -204,8 +207,17 @@ func (n *Node) FindNonceUse(ctx context.Context, key chain.NonceKey) (use chain.
 
 // ReadLedger implements api.Backend.
 func (n *Node) ReadLedger(read func(api.Ledger, uint64)) error {
-	n.update(func() { read(n.network.state.Ledger, uint64(len(n.network.blocks))) })
+	n.update(func() { read(api.NewLedger(n.network.state), uint64(len(n.network.blocks))) })
 	return nil
+}
+
+// GetKeyTable implements api.Backend.
+func (n *Node) GetKeyTable() (*keytable.Table, error) { return n.network.state.Keys, nil }
+
+// CountUndecidedKeys implements api.Backend. No block is ever undecided.
+func (n *Node) CountUndecidedKeys(account uint32) (count int) {
+	n.update(func() { count = n.network.state.GetKeys(nil).CountKeys(account) })
+	return count
 }
 
 // ReadBlock implements api.Backend.
