@@ -8,3 +8,28 @@ Latencies are p50/p99/slowest in ms. Every run has a new seed, 1,000,000 account
 **Question.** The [small network](small-network-runs.md) carries 30,000/s, but its relay trees are one level shallower, and it has a third of the peers, collectors and slow machines. One machine
 cannot run 2,000 validators without saturating. Does 30,000/s hold at full size for 3 minutes, across snapshots and pruning? If not, which stage or machine sets the pace? And which stages of a join and of a
 rolling restart grow with the roster? The targets name this size, and each answer decides what to optimize next.
+
+All machines had IFMA, and ran `7c06ce60`. Each row is one run, in this order. No replay saw a wrong answer. The audit of the 70 s run did not end within its 70 s, and the others were not audited.
+
+| Run | Latency | Machines busy, p50/p80/p95 |
+| --- | --- | --- |
+| 5,000/s, the first 4 s | 223/455/812 | |
+| 5,000/s for 12 s | 254/507/748 | 48/60/82% |
+| 30,000/s for 15 s | 1,386/**4,981**/**8,783**, with one demotion | 71/85/94% |
+| 30,000/s for 25 s | 1,430/**11,108**/**23,895**, with one demotion | 73/89/97% |
+| 5,000/s for 10 s | 266/517/784 | |
+| 30,000/s for 20 s | 735/**1,295**/**2,704** | 63/77/91% |
+| 30,000/s for 70 s | **Carries 19,900/s,** with 6 demotions. 148,572 were pending 25 s after the load | 75/90/100% |
+| 30,000/s for 14 s, with a pause of the proposer's machine just before | 1,836/**14,402**/**17,993** | |
+| 5,000/s and one join, which took 31 s | 264/512/989 | 46/59/78% |
+| 5,000/s and a rolling restart, which had not ended after 80 s | 311/**1,147**/**2,019**, with two demotions | |
+
+**It does not hold, and the slowest machines are the cause.** The hypervisor took 8% of the median machine, 29% at the 95th percentile and half of the worst. So a fifth of the machines were near saturation,
+and some fell 10 to 35 s behind. The hop traces show three ways in which they delay the others:
+
+- They relay. The 90th percentile of a block's arrival rose from 80 ms to 1,500 ms, and 300 to 550 validators fetched each block as well.
+- Rounds sample them. The time from a lock to the decision rose from 300 ms to 1,200 ms.
+- They hold clients' transfers. The missing nonces pushed the busiest account over its gap limit, and half of the transfers that stayed pending were that account's.
+
+The profile of a machine at 30,000/s had the validators at 51% and the tunnel at 21%. Execution took 8.7%, datagrams 8.6 to 10.3%, and of those the refresh of the peer view, which scans the roster, 3.6 to 4.6%.
+The round used 164 core-hours.
