@@ -111,7 +111,7 @@ func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) messag
 			ack.Refused = append(ack.Refused, uint16(index))
 		}
 	case isVerified:
-		q.ready[class].push(queued)
+		f.queueOwnBatch(queued, class)
 	default:
 		if queued.mayWait = f.verifier.NoteArrival(queued.Batch); queued.mayWait {
 			ack.NextHeight = 0

@@ -139,6 +139,9 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 		f.detourBatch(batch)
 	default:
 		ack = f.admitTransfers(batch, false)
+		if _, isLimited := f.verifier.GetPlainAllowance(); isLimited {
+			ack.NextHeight = 0 // They wait for verdicts or for the allowance.
+		}
 	}
 	if f.stateRoom(&ack); ack.Stamp != 0 {
 		f.step.SendPacket(from, message.KindAck, ack.AppendEncoded)

@@ -44,15 +44,58 @@ func (f *Forwarder) regatherVerdicts(batches []*queuedBatch) {
 	}
 }
 
-// releaseRegathered makes the batches ready whose wait for verdicts is over.
+// releaseRegathered makes the batches ready whose wait for verdicts is over. One that still lacks some also waits for the
+// plain allowance, and meanwhile takes up the proposer's room.
 func (f *Forwarder) releaseRegathered() {
 	q := &f.batches
 	q.regathering = slices.DeleteFunc(q.regathering, func(batch regatheredBatch) bool {
 		verdicts, isDone := batch.gathering.Poll()
-		if isDone {
-			batch.Verdicts = verdicts
-			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch.queuedBatch)
+		if !isDone {
+			return false
 		}
-		return isDone
+		if batch.Verdicts = verdicts; lacksVerdicts(batch.Batch) {
+			if allowance, _ := f.verifier.GetPlainAllowance(); allowance < len(batch.Transfers) {
+				f.step.WakeAt(f.step.Now + f.step.Timing.CollectorInterval)
+				return false
+			}
+			f.verifier.SpendPlainAllowance(len(batch.Transfers))
+		}
+		q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch.queuedBatch)
+		return true
 	})
+}
+
+// queueOwnBatch takes a batch that this node has sealed, and has already tried to get verdicts for.
+func (f *Forwarder) queueOwnBatch(batch *queuedBatch, class ageClass) {
+	if _, isLimited := f.verifier.GetPlainAllowance(); isLimited && lacksVerdicts(batch.Batch) {
+		f.batches.regathering = append(f.batches.regathering, regatheredBatch{queuedBatch: batch})
+	} else {
+		f.batches.ready[class].push(batch)
+	}
+}
+
+// getLooseLimit returns how many transfers the next block may take from the pool. A sole proposer whose allowance is
+// limited takes none unless some account needs that, since it seals the others into batches.
+func (f *Forwarder) getLooseLimit() int {
+	allowance, isLimited := f.verifier.GetPlainAllowance()
+	if isLimited && f.isSoleProposer() && !f.chain.GetState().Ledger.IsAnyNearGapLimit() {
+		return 0
+	}
+	return allowance
+}
+
+// countPlainTransfers returns how many transfers of block have no verdicts, beyond those of the selected batches that lacked them.
+func countPlainTransfers(block *chain.Block, selected []chain.Batch) int {
+	count := len(block.Transfers)
+	for _, part := range block.Parts {
+		if len(part.Verdicts) >= verdict.RequiredMachines {
+			count -= part.Count
+		}
+	}
+	for _, batch := range selected {
+		if lacksVerdicts(batch) {
+			count -= len(batch.Transfers)
+		}
+	}
+	return max(count, 0)
 }

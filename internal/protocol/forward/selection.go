@@ -66,8 +66,9 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimi
 
 	var entries []*mempool.Entry
 	var states []ledger.NonceState
+	looseLimit := f.getLooseLimit()
 	takeLoose := func(limit, overdueLimit int) {
-		entries = append(entries, f.pool.Take(f.step.Now, limit, overdueLimit, math.MaxInt, func(entry *mempool.Entry) bool {
+		entries = append(entries, f.pool.Take(f.step.Now, min(limit, looseLimit-len(entries)), overdueLimit, math.MaxInt, func(entry *mempool.Entry) bool {
 			state, isSelected := f.checkUsable(&f.pool, parent, entry)
 			if isSelected {
 				states = append(states, state)
@@ -114,6 +115,7 @@ func (f *Forwarder) NoteProposal(selection Selection, block *chain.Block, waitin
 	included := includedBatches{batches: selection.queued, height: f.chain.GetTip().Height + 1}
 	if block != nil {
 		included.blockID, included.height = block.ID, block.Height
+		f.verifier.SpendPlainAllowance(countPlainTransfers(block, selection.Batches))
 	}
 	if len(included.batches) > 0 {
 		f.batches.included = append(f.batches.included, included)

@@ -18,6 +18,8 @@ type busyMembers struct {
 	// Both are indexed by slot, and may be shorter than the roster.
 	fullUntil []time.Duration
 	isAvoided []bool
+	// isSaturated is the result of IsSaturated.
+	isSaturated bool
 }
 
 func (b *busyMembers) contains(slot roster.Slot) bool {
@@ -38,6 +40,7 @@ func (v *View) updateBusyMembers() {
 			busyCount++
 		}
 	}
+	b.isSaturated = v.GetLoadShare(liveness.HighLoad) > minSaturatedShare
 	if busyCount == 0 || maxBusyDivisor*busyCount > len(v.population) {
 		isAvoided = nil
 	}

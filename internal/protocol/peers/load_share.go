@@ -12,3 +12,10 @@ func (v *View) GetLoadShare(minLoad liveness.Load) float64 {
 	}
 	return float64(count) / float64(max(len(v.population), 1))
 }
+
+// minSaturatedShare exceeds the fifth of the validators that may be degraded without delaying the others.
+const minSaturatedShare = 0.25
+
+// IsSaturated reports whether so many machines lack spare CPU that further work would slow the whole network. A delay
+// then says little about one peer.
+func (v *View) IsSaturated() bool { return v.busy.isSaturated }

@@ -89,7 +89,8 @@ type Timing struct {
 	// Verdicts.
 
 	// A batch waits up to MaxVerdictWait for the verdicts of a build that P3 needs, and up to MinorVerdictWait for another's.
-	MaxVerdictWait, MinorVerdictWait time.Duration
+	// SaturatedVerdictWait replaces the first while the machines are saturated.
+	MaxVerdictWait, MinorVerdictWait, SaturatedVerdictWait time.Duration
 
 	// Forwarding.
 
@@ -142,7 +143,7 @@ func DefaultTiming() Timing {
 		CatchUpMemory: time.Second, PacingTime: 2 * time.Second,
 		BusyTime: 10 * time.Second, StreamRefreshInterval: 5 * time.Second,
 
-		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond,
+		MaxVerdictWait: 400 * time.Millisecond, MinorVerdictWait: 150 * time.Millisecond, SaturatedVerdictWait: time.Second,
 
 		// Forwarding.
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,

@@ -2,6 +2,7 @@ package verification
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ type gatherer struct {
 	regroupAt time.Duration
 	// expectsBatches says that the node has, or may soon have, a role in which it gathers verdicts.
 	expectsBatches bool
-	// requests are those without a reply, by their stamps. They are forgotten after twice Timing.MaxVerdictWait.
+	// requests are those without a reply, by their stamps. They are forgotten after twice the longest wait.
 	requests map[uint64]*request
 	// Verifiers that have failed, and minor builds that were late, are passed over for a while.
 	verifierPenalties penaltyTable[chain.ValidatorID]
@@ -102,10 +103,13 @@ func (v *Verifier) Gather(transfers []chain.Transfer) *Gathering {
 
 // NoteArrival takes a batch that has reached the proposer, and reports whether that should gather its verdicts. It
 // should if the sender has tried and failed. Batches without any verdict go straight into a block while they
-// fit the budget, since the first ones after a takeover are late already.
+// fit the budget and the machines are not saturated, since the first ones after a takeover are late already.
 func (v *Verifier) NoteArrival(batch chain.Batch) (needsVerdicts bool) {
 	if v.authority == nil || len(batch.Verdicts) >= verdict.RequiredMachines {
 		return false
+	}
+	if _, isLimited := v.GetPlainAllowance(); isLimited {
+		return true
 	}
 	if len(batch.Verdicts) == 0 {
 		v.plainRate.addTransfers(v.step, float64(len(batch.Transfers)))
@@ -113,13 +117,42 @@ func (v *Verifier) NoteArrival(batch chain.Batch) (needsVerdicts bool) {
 	return (len(batch.Verdicts) > 0 || v.plainRate.isOver) && len(v.listGroups()) > 0
 }
 
+// GetPlainAllowance returns how many more transfers without verdicts the node may propose now. Every validator verifies
+// those, so while the machines are saturated they get no more than the budget. Otherwise isLimited is false.
+func (v *Verifier) GetPlainAllowance() (count int, isLimited bool) {
+	if !v.IsOverBudget() || !v.peers.IsSaturated() || len(v.listGroups()) == 0 {
+		return math.MaxInt, false
+	}
+	// A budget below one message must still let a full batch through.
+	if count = v.plainRate.getAllowance(v.step); v.plainRate.paidAt <= v.step.Now {
+		count = max(count, message.TransfersPerMessage)
+	}
+	return count, true
+}
+
+// SpendPlainAllowance counts transfers without verdicts against a limited allowance.
+func (v *Verifier) SpendPlainAllowance(count int) {
+	if _, isLimited := v.GetPlainAllowance(); isLimited {
+		v.plainRate.addTransfers(v.step, float64(count))
+	}
+}
+
+// getMaxWait returns for how long a batch waits for the verdicts of a major build. While all verifiers are slow, asking
+// others or giving up would only add work.
+func (v *Verifier) getMaxWait() time.Duration {
+	if v.peers.IsSaturated() {
+		return v.step.Timing.SaturatedVerdictWait
+	}
+	return v.step.Timing.MaxVerdictWait
+}
+
 // StartGathering keeps transfers, which this process must have verified itself. The Verifier must have an authority.
 func (v *Verifier) StartGathering(transfers []chain.Transfer) *Gathering {
 	now, timing := v.step.Now, &v.step.Timing
-	maps.DeleteFunc(v.gatherer.requests, func(_ uint64, sent *request) bool { return now > sent.sentAt+2*timing.MaxVerdictWait })
+	maps.DeleteFunc(v.gatherer.requests, func(_ uint64, sent *request) bool { return now > sent.sentAt+2*v.getMaxWait() })
 	g := &Gathering{verifier: v, transfers: transfers}
 	for _, listed := range v.listGroups() {
-		added := &need{group: listed, deadline: now + timing.MaxVerdictWait}
+		added := &need{group: listed, deadline: now + v.getMaxWait()}
 		if !listed.isMajor {
 			if added.deadline = now + timing.MinorVerdictWait; now < v.gatherer.buildPenalties[listed.build].until {
 				continue
@@ -250,7 +283,7 @@ func (v *Verifier) ReceiveReply(from chain.ValidatorID, reply message.VerdictRep
 			delete(g.verifierPenalties, from)
 		}
 		delay := g.getDelay(sent.isLocal)
-		*delay += (min(v.step.Now-sent.sentAt, v.step.Timing.MaxVerdictWait/2) - *delay) / delayWindow
+		*delay += (min(v.step.Now-sent.sentAt, v.getMaxWait()/2) - *delay) / delayWindow
 	}
 	sent.need, sent.isOpen = nil, false
 }

@@ -21,6 +21,11 @@ type rateMeter struct {
 	isOver bool
 }
 
+// getAllowance returns how many transfers may be added now without the rate being over the budget.
+func (m *rateMeter) getAllowance(context *step.Context) int {
+	return int(max(burstTime-max(m.paidAt-context.Now, 0), 0).Seconds() * float64(context.Parameters.SignatureBudget))
+}
+
 func (m *rateMeter) addTransfers(context *step.Context, count float64) {
 	now, cost := context.Now, time.Duration(count*float64(time.Second)/float64(context.Parameters.SignatureBudget))
 	if m.paidAt = min(max(m.paidAt, now)+cost, now+maxDebtTime); m.paidAt > now+burstTime {
