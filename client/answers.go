@@ -42,14 +42,14 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		s.removeSend(event.Index)
 		entry := sent.entry
 		if event.RetryAfterMs > 0 {
-			limit := throttle{now + time.Duration(event.RetryAfterMs)*time.Millisecond, len(s.unanswered)}
+			resumeAt := now + time.Duration(event.RetryAfterMs)*time.Millisecond
 			if p.stats.Throttled++; event.AccountOnly {
 				p.backlog.limitAccount(entry.transfer.From, now)
 				p.refusals.addRefusal(entry)
 			} else if sent.isBacklog {
-				s.backlogThrottle = limit
+				s.backlogThrottle = throttle{resumeAt, len(s.unanswered) - len(s.unanswered)/backlogDecreaseDivisor, backlogProbeInterval}
 			} else {
-				s.throttle = limit
+				s.throttle = throttle{resumeAt, len(s.unanswered), heartbeatInterval}
 			}
 		}
 		if entry.callback != nil {

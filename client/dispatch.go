@@ -16,9 +16,6 @@ const (
 	backlogShareDivisor = 8
 	// sendsPerPair is the most transfers that share two nodes. The pair also changes at each check.
 	sendsPerPair = 128
-	// After the delay of a 429, a node gets as many transfers as it held then, plus probeCount. The
-	// second term doubles every heartbeatInterval, which exceeds a round trip, until the next 429.
-	probeCount = 4
 	// maxFailedTurns bounds one step's searches of all streams for room for the backlog.
 	maxFailedTurns = 8
 )
@@ -63,6 +60,7 @@ type dispatchState struct {
 	lastChoice             *stream
 	// failedTurnCount is the number of the backlog's queues in a row that have found no room in this step.
 	failedTurnCount int
+	congestionState
 }
 
 func (p *Pool) getRank(s *stream, now time.Duration) rank {
@@ -145,6 +143,7 @@ func (p *Pool) sendQueues(now time.Duration) {
 		p.backlog.insert(p.urgent[0].entry)
 	}
 	p.backlog.refillLimits(now)
+	p.updateExcess(now)
 	p.failedTurnCount = 0
 	for range maxUnanswered {
 		first, second := p.sendUrgent, p.sendBacklog
@@ -161,6 +160,9 @@ func (p *Pool) sendQueues(now time.Duration) {
 }
 
 func (p *Pool) sendUrgent(choice **stream, now time.Duration) (isDequeued bool) {
+	for len(p.urgent) > 0 && p.followsBacklog(p.urgent[0].entry, now) {
+		p.backlog.insert(p.urgent[0].entry)
+	}
 	return len(p.urgent) > 0 && p.sendQueued(p.urgent[0].entry, choice, now)
 }
 
@@ -203,6 +205,7 @@ func (p *Pool) sendQueued(entry *submission, choice **stream, now time.Duration)
 		p.timers.insert(entry, now+entry.getRetryDelay(now))
 		return true
 	}
+	p.congestedUntil = now + congestionMemory
 	return false
 }
 

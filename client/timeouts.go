@@ -86,7 +86,7 @@ func (p *Pool) recordDecision(s *stream, index uint64, sent send, now time.Durat
 		p.lastLocalSend, p.isSiteStuck = max(p.lastLocalSend, sentAt), false
 	}
 	p.lastDecidedSend, p.lastDecidedAt, s.lastDecidedAt = max(p.lastDecidedSend, sentAt), now, now
-	s.lastDecidedIndex = max(s.lastDecidedIndex, index)
+	s.lastDecidedIndex, p.decisionCount = max(s.lastDecidedIndex, index), p.decisionCount+1
 	// The samples are thinned to span about one latency, and not only the end of the last block.
 	if p.skipCount--; p.skipCount < 0 {
 		p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
@@ -195,7 +195,7 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 		target = p.findOtherStream(entry, holder, rankRemote, now)
 		entry.wasExempt = entry.wasExempt || target != nil
 	}
-	if target == nil && p.resendTokens >= 1 {
+	if target == nil && p.resendTokens >= 1 && !p.isOnlyCongested(holder, now) {
 		if target = p.findOtherStream(entry, holder, rankSuspended, now); target != nil {
 			p.resendTokens--
 		}
