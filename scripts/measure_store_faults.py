@@ -78,8 +78,8 @@ class Run:
         """Returns the nodes' API URLs. Only the agents have the store's credentials."""
 
         def start_process(command: list[str], environment: dict[str, str]) -> None:
-            log = cleanup.enter_context(Path("processes.log").open("a"))
-            cleanup.callback(cleanup.enter_context(subprocess.Popen(command, env=os.environ | environment, stdout=log, stderr=log)).terminate)
+            with Path("processes.log").open("a") as log:
+                cleanup.callback(cleanup.enter_context(subprocess.Popen(command, env=os.environ | environment, stdout=log, stderr=log)).terminate)
 
         Path("minio/snownet").mkdir(parents=True)
         Path("store").mkdir()
@@ -134,7 +134,13 @@ class Run:
         """Prints what the command says about each store, without the objects' hashes, and its verdict."""
         output = re.sub(r"-[0-9a-f]{64}", "", self.run_command(*command, check=check))
         problems = dict(re.findall(r"the history store (\S+) (.*?)(?=the history store|$)", output, re.MULTILINE))
-        print(f"{self.phase}, {command[0]}:", *(f"{url} {text[:200]}" for url, text in problems.items()), *re.findall("audit: .*", output), sep="\n    ", flush=True)
+        print(
+            f"{self.phase}, {command[0]}:",
+            *(f"{url} {text[:200]}" for url, text in problems.items()),
+            *re.findall("audit: .*", output),
+            sep="\n    ",
+            flush=True,
+        )
 
     def print_latencies(self) -> None:
         latencies = defaultdict(list)
@@ -168,7 +174,9 @@ def main() -> None:
         time.sleep(15)
         run.phase = "objects put back"
         run.print_store_problems("audit", "--replay-all", "--results", "results.csv", check=True)
-        texts = run.outputs + [path.read_text(errors="replace") for pattern in ("*.log", "*.json*") for path in Path().rglob(pattern) if "minio" not in path.parts]
+        texts = run.outputs + [
+            path.read_text(errors="replace") for pattern in ("*.log", "*.json*") for path in Path().rglob(pattern) if "minio" not in path.parts
+        ]
         if any(S3_SECRET in text for text in texts) or any(counts["WRONG"] for counts in run.read_counts.values()):
             sys.exit("a statement was wrong, or an output has the store's secret")
         print(f"no statement was wrong, and none of {len(texts)} outputs, logs and state files has the store's secret")
