@@ -208,8 +208,13 @@ func signJobs(signer *keys.Signer, jobs []job) {
 	var signers sync.WaitGroup
 	for chunk := range slices.Chunk(jobs, max(signingChunkSize, len(jobs)/runtime.GOMAXPROCS(0))) {
 		signers.Go(func() {
+			transfers := make([]chain.Transfer, len(chunk))
 			for i := range chunk {
-				chunk[i].Transfer = signer.Sign(chunk[i].Transfer.Payment)
+				transfers[i].Payment = chunk[i].Transfer.Payment
+			}
+			signer.SignAll(transfers)
+			for i := range chunk {
+				chunk[i].Transfer = transfers[i]
 			}
 		})
 	}

@@ -94,9 +94,7 @@ func signBatches(ctx context.Context, group *errgroup.Group, batches chan<- chan
 			return context.Cause(ctx)
 		}
 		group.Go(func() error {
-			for index := range transfers {
-				transfers[index] = signer.Sign(transfers[index].Payment)
-			}
+			signer.SignAll(transfers)
 			signed <- transfers
 			return nil
 		})

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -110,4 +111,34 @@ func TestKnownPublicKeysGiveTheSameSignatures(t *testing.T) {
 	for account := range uint32(6) {
 		require.Equal(t, signer.Sign(chain.Payment{From: account}), informed.Sign(chain.Payment{From: account}))
 	}
+}
+
+func TestBatchesMatchStandardLibrary(t *testing.T) {
+	seed, genesisHash, random := Seed{3}, chain.Hash{4}, rand.New(rand.NewPCG(5, 6))
+	accounts := seed.BuildAccounts(500, func(uint32) uint64 { return 0 })
+	for _, signer := range []*Signer{NewSigner(seed, genesisHash), NewSigner(seed, genesisHash).WithPublicKeys(accounts)} {
+		for _, count := range []int{2, 9, 3*batchSize + 1} {
+			transfers := make([]chain.Transfer, count)
+			for index := range transfers { // Senders repeat, and share slots of the cache.
+				transfers[index].Payment = chain.Payment{From: random.Uint32N(2)*keyCacheSize + 10*random.Uint32N(50), Nonce: random.Uint64(), Reference: random.Uint64N(2)}
+			}
+			signer.SignAll(transfers)
+			for _, transfer := range transfers {
+				message := transfer.SignedBytes(genesisHash)
+				require.Equal(t, ed25519.Sign(deriveStandardKey(seed, transfer.From), message[:]), transfer.Signature[:])
+			}
+		}
+	}
+}
+
+func BenchmarkSignAllZipf(b *testing.B) {
+	signer, zipf := NewSigner(Seed{}, chain.Hash{}), rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 999_999)
+	transfers := make([]chain.Transfer, batchSize)
+	for b.Loop() {
+		for index := range transfers {
+			transfers[index].From = uint32(zipf.Uint64())
+		}
+		signer.SignAll(transfers)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/signature")
 }

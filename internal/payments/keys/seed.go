@@ -21,8 +21,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -82,11 +80,6 @@ func (s Seed) DeriveAccountSeed(index uint32) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint32(append(append(input, derivationTag...), s[:]...), index))
 }
 
-func (s Seed) derivePrivateKey(index uint32) ed25519.PrivateKey {
-	accountSeed := s.DeriveAccountSeed(index)
-	return ed25519.NewKeyFromSeed(accountSeed[:])
-}
-
 // BuildAccounts returns the genesis table of count accounts, deriving their keys on all cores.
 // It calls getBalance from several goroutines at once.
 func (s Seed) BuildAccounts(count int, getBalance func(index uint32) uint64) chain.Accounts {
@@ -95,9 +88,16 @@ func (s Seed) BuildAccounts(count int, getBalance func(index uint32) uint64) cha
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			for index := uint32(count * worker / workerCount); index < uint32(count*(worker+1)/workerCount); index++ {
-				publicKey := [32]byte(s.derivePrivateKey(index)[ed25519.SeedSize:])
-				accounts.SetAccount(index, publicKey, getBalance(index))
+			publicKeys := make([][32]byte, 0, batchSize)
+			for first, end := uint32(count*worker/workerCount), uint32(count*(worker+1)/workerCount); first < end; first += batchSize {
+				publicKeys = publicKeys[:min(batchSize, end-first)]
+				for offset := range publicKeys {
+					publicKeys[offset] = s.expandKey(first + uint32(offset)).secret
+				}
+				multiplyBasePoint(publicKeys)
+				for offset, publicKey := range publicKeys {
+					accounts.SetAccount(first+uint32(offset), publicKey, getBalance(first+uint32(offset)))
+				}
 			}
 		})
 	}

@@ -1,7 +1,7 @@
 // Package vector verifies Ed25519 signatures under ZIP-215, eight lanes at a time.
 //
-// It exists on amd64 only, and callers must check IsSupported first. It handles only public data,
-// so it does not run in constant time.
+// It exists on amd64 only, and callers must check IsSupported first. Verification handles only public data,
+// so it does not run in constant time. MultiplyBasePoint, for signers, does.
 //
 // A batch check draws a secret 128-bit coefficient z for each signature (R, s) with key A and challenge
 // k = SHA-512(R, A, message), and tests one equation:
