@@ -45,13 +45,50 @@ func Drain(ctx context.Context, network *apply.Executor, selector plan.Selector)
 	if err != nil {
 		return nil, err
 	}
-	names := inventory.ListNames(selected)
+	abandoned := inventory.ListNames(collections.Filter(selected, plan.IsAbandonedAddition))
+	if err := deleteAbandonedAdditions(ctx, network, abandoned); err != nil {
+		return nil, err
+	}
+	names := collections.Filter(inventory.ListNames(selected), func(name string) bool { return !slices.Contains(abandoned, name) })
+	if evicted = append(evicted, abandoned...); len(names) == 0 {
+		return evicted, nil
+	}
 	if err := reserveLeavers(ctx, network, names); errors.Is(err, inventory.ErrHistory) {
 		return nil, fmt.Errorf("%w. Start it, give those heights up with 'snownet discard --force', or give up a dead host with 'snownet host remove --force'", err)
 	} else if err != nil {
 		return nil, err
 	}
 	return append(names, evicted...), drainInStages(ctx, network, names)
+}
+
+// deleteAbandonedAdditions deletes the files and the entries of nodes that are in no roster, since they have never run.
+func deleteAbandonedAdditions(ctx context.Context, network *apply.Executor, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	err := network.UpdateState(ctx, func(current *spec.State) error {
+		for _, entry := range current.FindEntries(names) {
+			if entry.GenesisID != 0 {
+				return fmt.Errorf("%s is in the genesis roster: run 'snownet up' to create it first", entry.Name)
+			} else if entry.State != inventory.Creating || !entry.IsOrphaned(network.Environment) {
+				return fmt.Errorf("another command has taken %s over: drain it once that has ended", entry.Name)
+			}
+			entry.Owner = network.Environment.IdentifySelf() // No Add takes it over now.
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	deleted, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names, Preconditions: host.Preconditions{Copies: new(inventory.Copies)}})
+	return errors.Join(err, forgetNodes(ctx, network, deleted))
+}
+
+func forgetNodes(ctx context.Context, network *apply.Executor, names []string) error {
+	return network.UpdateState(ctx, func(current *spec.State) error {
+		current.Nodes = collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return !slices.Contains(names, entry.Name) })
+		return nil
+	})
 }
 
 func reserveLeavers(ctx context.Context, network *apply.Executor, names []string) error {
@@ -260,10 +297,7 @@ func deleteDrainedNodes(ctx context.Context, network *apply.Executor, names []st
 		deleted, err = network.ApplyAction(ctx, host.ActionRequest{Action: host.Delete, Names: names, Preconditions: host.Preconditions{Copies: &copies}})
 		return err
 	})
-	return errors.Join(err, network.UpdateState(ctx, func(current *spec.State) error {
-		current.Nodes = collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return !slices.Contains(deleted, entry.Name) })
-		return nil
-	}))
+	return errors.Join(err, forgetNodes(ctx, network, deleted))
 }
 
 // deleteOnceCopied calls deleteFiles with the heights that the active nodes keep now, which may be fewer

@@ -322,7 +322,7 @@ func describeMissingRecord(entry spec.NodeEntry) string {
 	if entry.State == inventory.Draining {
 		remedy = "'snownet drain' finishes its drain"
 	} else if entry.State == inventory.Creating && entry.GenesisID == 0 {
-		remedy = "repeat its 'snownet add'"
+		remedy = "repeat its 'snownet add', or give it up with 'snownet drain'"
 	}
 	return "the host has no files for this node: mount its disk, or else " + remedy
 }

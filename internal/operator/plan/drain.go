@@ -10,6 +10,8 @@ import (
 
 func ClassifyDrain(status inventory.NodeStatus) Applicability {
 	switch {
+	case IsAbandonedAddition(status):
+		return uncertain
 	case status.State == inventory.Creating || status.Paused && status.Reserved == "":
 		return Inapplicable
 	case status.HostUnreachable:
@@ -21,6 +23,11 @@ func ClassifyDrain(status inventory.NodeStatus) Applicability {
 		return uncertain
 	}
 	return ApplyIf(status.State == inventory.Active)
+}
+
+// IsAbandonedAddition reports whether the command that was creating the node has ended, and the node has never run.
+func IsAbandonedAddition(status inventory.NodeStatus) bool {
+	return status.State == inventory.Creating && status.Orphaned && !status.WasStarted && !status.HostUnreachable
 }
 
 func DecideDrain(names []string) Decision {
