@@ -61,7 +61,7 @@ All ran the released binaries, with four or five nodes. The 20 cases of `scripts
 | Blocks below a gap, on a drained node only | No command could bring them back | `adopt-history` copies them to an archive node first |
 | Blocks below a gap, on the archive node | `status` called them lost, and advised `discard` | It names `adopt-history` |
 | `backup` after `adopt-history` | It called the adopted blocks missing, because the snapshot was older than their span hashes | It also applies the hashes that the blocks above the snapshot record |
-| A release that records wrong span hashes | Nothing was quarantined. Backfill, drain, backup and restore worked. Pruned nodes answer 503 | None: `wrong-base-span-hash` |
+| A release that records wrong span hashes | Nothing was quarantined. Backfill, drain, backup and restore worked. Pruned nodes answered 503 | [They follow the headers](remaining-stalls.md#wrong-hashes-of-base-spans) |
 
 Adding the remembered names to the chain's set would also have worked, but one stale file would then promote a node, or leave a member that never answers.
 

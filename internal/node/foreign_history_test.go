@@ -10,7 +10,6 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
@@ -129,6 +128,9 @@ func TestWrongHashOfABaseSpanHidesNoBlockThatParentLinksProve(t *testing.T) {
 		return verdict == ancestry.Ancestor
 	})
 	verdict, err = pruned.node.CheckAncestry(t.Context(), 3, c.blocks[3].ID)
-	require.NotEqual(t, ancestry.Fork, verdict)
-	knownissue.ExpectFailure(t, "wrong-base-span-hash", err)
+	require.NoError(t, err)
+	require.Equal(t, ancestry.Ancestor, verdict)
+	verdict, err = pruned.node.CheckAncestry(t.Context(), 4, c.blocks[3].ID)
+	require.NoError(t, err)
+	require.Equal(t, ancestry.Fork, verdict)
 }

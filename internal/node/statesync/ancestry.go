@@ -12,8 +12,12 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 )
 
-// maxCachedSpans bounds idCache at 2 MiB. A full cache is emptied.
-const maxCachedSpans = 64
+const (
+	// maxCachedSpans bounds idCache.lists at 2 MiB. A full cache is emptied.
+	maxCachedSpans = 64
+	// descentStepSize is the number of headers that a descent requests at once.
+	descentStepSize = 1024
+)
 
 var (
 	errNoAccumulator = errors.New("the node has not loaded its state yet")
@@ -24,6 +28,9 @@ var (
 type idCache struct {
 	mutex sync.Mutex
 	lists map[idCacheKey]ancestry.IDList
+	// anchors has the ID at firstHeight from which each step of a descent went on, so at most one for every
+	// descentStepSize heights below the base.
+	anchors map[idCacheKey]chain.Hash
 }
 
 type idCacheKey struct {
@@ -47,6 +54,27 @@ func (c *idCache) addList(key idCacheKey, ids ancestry.IDList) {
 		c.lists = map[idCacheKey]ancestry.IDList{}
 	}
 	c.lists[key] = ids
+}
+
+func (c *idCache) addAnchor(key idCacheKey, id chain.Hash) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.anchors == nil {
+		c.anchors = map[idCacheKey]chain.Hash{}
+	}
+	c.anchors[key] = id
+}
+
+// findAnchor returns the lowest anchor from minHeight on, or anchor if none is below that.
+func (c *idCache) findAnchor(generation uint32, minHeight uint64, anchor Head) Head {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, id := range c.anchors {
+		if key.generation == generation && minHeight <= key.firstHeight && key.firstHeight < anchor.Height {
+			anchor = Head{Height: key.firstHeight, BlockID: id}
+		}
+	}
+	return anchor
 }
 
 // CheckAncestry says whether this node's accepted chain has the block blockID at height. It fetches the evidence
@@ -110,7 +138,10 @@ func (s idSearch) findID(ctx context.Context, height uint64) (id chain.Hash, err
 	}
 	ids := make(ancestry.IDList, span.Last-span.First+1)
 	if !span.Hash.IsZero() {
-		if ids, err = s.fetchIDList(ctx, s.peers, span); err != nil {
+		listed, err := s.fetchIDList(ctx, s.peers, span)
+		if err == nil {
+			ids = listed
+		} else if span.Last > s.accumulator.GetBase().Height || s.descendFromBase(ctx, span, height, ids) != nil {
 			return id, err
 		}
 	}
@@ -121,6 +152,34 @@ func (s idSearch) findID(ctx context.Context, height uint64) (id chain.Hash, err
 	}
 	s.ids.addList(key, ids)
 	return ids[height-span.First], nil
+}
+
+// descendFromBase is followParentLinks for a base span whose list no peer has, since a faulty release may have recorded
+// a wrong hash for it and for any number of spans above. A call that times out leaves its anchors to the next.
+func (s idSearch) descendFromBase(ctx context.Context, span ancestry.Span, height uint64, ids ancestry.IDList) error {
+	anchor := s.accumulator.GetBase()
+	for _, proven := range s.history.ListRanges() {
+		if id := s.history.FindAncestorID(proven.First); span.Last <= proven.First && proven.First < anchor.Height && !id.IsZero() {
+			anchor = Head{Height: proven.First, BlockID: id}
+		}
+	}
+	for anchor = s.ids.findAnchor(s.generation, span.Last, anchor); ; {
+		firstHeight := max(height, (anchor.Height-1)/descentStepSize*descentStepSize)
+		headers, err := s.fetchHeadersBelow(ctx, s.peers, firstHeight, anchor.Height, anchor.BlockID)
+		if err != nil {
+			return err
+		}
+		for _, header := range headers {
+			if span.First <= header.Height && header.Height <= span.Last {
+				ids[header.Height-span.First] = header.id
+			}
+		}
+		if firstHeight == height {
+			return nil
+		}
+		anchor = Head{Height: firstHeight, BlockID: headers[0].id}
+		s.ids.addAnchor(idCacheKey{s.generation, firstHeight}, anchor.BlockID)
+	}
 }
 
 // followParentLinks sets the elements of ids, the list of span, from height up to the nearest proven block.

@@ -128,6 +128,28 @@ func TestWrongListOfABaseSpanRefutesNoPosition(t *testing.T) {
 	require.Equal(t, ancestry.Unknown, verdict)
 }
 
+func TestDescentBelowWrongSpanHashesKeepsItsProgress(t *testing.T) {
+	const baseHeight = 2*descentStepSize + 100
+	network, c := newTestNetwork(t), &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}}
+	for height := uint64(1); height <= baseHeight+5; height++ {
+		header := chain.Header{Rules: chain.Rules2, Height: height, Parent: c.blocks[height-1].ID, OutcomesHash: chain.HashOutcomes(nil)}
+		if height > baseHeight {
+			header.Format = chain.Format1
+		}
+		c.blocks = append(c.blocks, chain.ExecutedBlock{Block: chain.NewBlock(header, nil, nil)})
+	}
+	node := network.addPeer(c, baseHeight+1, baseHeight+5)
+	network.addPeer(c, 1, baseHeight+5)
+	network.recordSpans(&chain.SpanRecord{BaseID: c.blocks[baseHeight].ID, FirstHeight: 1, Hashes: []chain.Hash{{1}, {2}, {3}}})
+	spanLength := ancestry.GetSpanLength(testParameters)
+	for _, test := range []struct{ height, expectedCallCount uint64 }{{spanLength + 1, 3}, {1, 4}} {
+		verdict, err := node.client.CheckAncestry(t.Context(), test.height, c.blocks[test.height].ID)
+		require.NoError(t, err)
+		require.Equal(t, ancestry.Ancestor, verdict)
+		require.EqualValues(t, test.expectedCallCount, network.callCounts[methodHeaders])
+	}
+}
+
 func TestHandOverWaitsForWithheldBlocks(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(50, 0)
 	archive := network.addArchive(c, interval.Range{First: 1, Last: 7}, interval.Range{First: 10, Last: 50})

@@ -14,6 +14,8 @@ type ProcessEpoch struct {
 	// RecordVersion identifies the process, as in p2p.Datagram.SenderVersion.
 	RecordVersion uint64 `json:"record_version"`
 	GreatestEpoch uint32 `json:"greatest_epoch"`
+	// Head is the accepted block with which an engine of the process first had its greatest epoch, or is zero.
+	Head Head `json:"head"`
 }
 
 // ServeProcessEpoch answers FetchProcessEpochs with the result of getProcessEpoch.
