@@ -13,10 +13,13 @@ A quorum restored from block-level snapshots sees the same evidence, if its only
 If the sequence there is in its log, the claimant counts as having confirmed the log. A correct witness's receipt always equals its claim, so no true claim is dismissed.
 That adds two kinds of datagram, sent only during a dispute. Release 2 counts them as malformed and drops them.
 
-**What is left.** A claimant that stops within the round trip after its claim, or whose receipts are missing or wrong too, looks like a witness whose reply was lost. The stall is then the safe outcome.
+**Second fix.** A reply with an invalid receipt used to be ignored. A correct peer reads its claim from those same bytes, so with an invalid receipt it claims nothing, and its next answer would retract the claim anyway.
+Such a reply now counts as a receipt of no vote. Only a faulty witness loses by that, and the gate already opens when a witness is down.
+
+**What is left.** A claimant that stops within the round trip after its claim, or never replies, looks like a witness whose reply was lost. The stall is then the safe outcome.
 
 **Remedy.** `snownet restart NAME --to-release RELEASE` on the canary, whose next answers retract the claim. The command at first refused to stop a running canary, for lack of a quorum. A rollback of a node that stalled peers name as the claimant now proceeds (`TestOnlyARollbackOfTheClaimantProceedsThroughADispute`).
 On real processes it ends the stall with the canary running, with it killed, and after the other nodes had restarted again.
 
-**Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` passes with valid receipts. Without them it is the expected failure `false-claim-outlasts-restart`, and `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
+**Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` passes with valid and with invalid receipts. Without replies it is the expected failure `false-claim-outlasts-restart`, and `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
 `TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects` fails with the dismissal.

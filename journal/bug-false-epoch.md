@@ -11,7 +11,12 @@ A correct process never gives that reply. The version of the sender's record tie
 
 **Rejected.** Outvoting the claim, or a timeout, would let an old quorum continue beside a real survivor whose streams are slow or cut. A denial with an expiry time could outlive the process that gave it.
 
-**Cost.** One optional call. Each start of a faulty node still stops its peers until they have asked it: they ask up to eight senders every 200 ms. A release that also misstates the reply, or lacks the call, cannot be told from a survivor.
-Demanding the epoch's first block would not be safe, since a survivor whose block does not arrive looks the same. That stall ends with the sender's rollback or stop, and is the expected failure `confirmed-false-epoch` in the first test below.
+**Cost.** One optional call. Each start of a faulty node still stops its peers until they have asked it: they ask up to eight senders every 200 ms.
+
+**Second fix.** The likeliest bug, a wrong epoch in the engine's state, reaches the packets and the reply alike. So the reply now names the accepted block with which the engine first had that epoch.
+A block's ID fixes its epoch, and a survivor's block is in no chain of an earlier epoch. If the asker's own chain has that block, the claim is refuted by hashes, whatever the sender says. Evidence in the same reply
+cannot be late, which was the objection to demanding the epoch's first block.
+
+**What is left.** A sender that names a block outside the asker's chain, or does not reply, is indistinguishable from a survivor. That stall ends with its rollback or stop, and is the expected failure `confirmed-false-epoch` in the first test below.
 
 **Tests.** `TestLaterEpochStopsANodeUntilItsSenderDeniesIt` and `TestDenialCoversOnlyOneEpochOfOneProcess` in `node`. The first replaces the simulator's expected failure, since the simulator has no calls.

@@ -107,7 +107,7 @@ func (r *engineRunner) step(feed func(e *engine.Engine, now time.Duration)) bool
 	now := r.readClock()
 	feed(r.engine, now)
 	output := r.engine.Step(now)
-	r.epochFilter.raiseOwnEpoch(r.engine.GetEpoch())
+	r.epochFilter.raiseOwnEpoch(r.engine.GetEpoch(), r.engine.GetState().Ancestry.GetHead())
 	if r.stepDueAt != 0 && now >= r.stepDueAt {
 		r.metrics.stepDelaySeconds.Observe((now - r.stepDueAt).Seconds())
 	}

@@ -26,11 +26,12 @@ type epochClaim struct {
 	isRefuted     bool
 }
 
-// epochFilter drops the packets that state a later epoch which their own sender has denied. A correct
-// process never does that, so no survivor of a recovery is ignored. The zero value is ready for use.
+// epochFilter drops the packets that state a later epoch which their own sender has denied, or has derived from a
+// block of this node's chain. A correct process does neither, so no survivor of a recovery is ignored. The zero value is ready for use.
 type epochFilter struct {
-	// ownEpoch is the greatest epoch of the session's engines.
-	ownEpoch atomic.Uint32
+	// ownEpoch is the greatest epoch of the session's engines. epochHead is the block from which they had it, and changes first.
+	ownEpoch  atomic.Uint32
+	epochHead atomic.Pointer[statesync.Head]
 
 	mutex  sync.Mutex
 	claims map[chain.ValidatorID]epochClaim
@@ -46,8 +47,13 @@ func readPacketEpoch(payload []byte) uint32 {
 	return epoch
 }
 
-// raiseOwnEpoch is called by each step of the engine, before its packets are sent.
-func (f *epochFilter) raiseOwnEpoch(epoch uint32) { f.ownEpoch.Store(max(f.ownEpoch.Load(), epoch)) }
+// raiseOwnEpoch is called by each step of the engine, before its packets are sent. head is its accepted block.
+func (f *epochFilter) raiseOwnEpoch(epoch uint32, head statesync.Head) {
+	if epoch > f.ownEpoch.Load() {
+		f.epochHead.Store(new(head))
+		f.ownEpoch.Store(epoch)
+	}
+}
 
 // admitDatagram records datagram's claim of a later epoch, and returns false if that is refuted.
 func (f *epochFilter) admitDatagram(datagram p2p.Datagram) bool {
@@ -93,12 +99,12 @@ func (f *epochFilter) selectOpenClaims(ownEpoch uint32) map[chain.ValidatorID]ep
 	return selected
 }
 
-// refuteClaim marks claim as refuted if it is still peer's latest, and the same process denies it in reply.
-// reply must have been requested after the claim arrived.
-func (f *epochFilter) refuteClaim(peer chain.ValidatorID, claim epochClaim, reply statesync.ProcessEpoch, ownEpoch uint32) (isRefuted bool) {
+// refuteClaim marks claim as refuted if it is still peer's latest, and the same process denies it in reply, or
+// hasOwnHead says that reply.Head is proven to be of at most ownEpoch. reply must have been requested after the claim arrived.
+func (f *epochFilter) refuteClaim(peer chain.ValidatorID, claim epochClaim, reply statesync.ProcessEpoch, ownEpoch uint32, hasOwnHead bool) (isRefuted bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.claims[peer] != claim || reply.RecordVersion != claim.senderVersion || reply.GreatestEpoch > ownEpoch {
+	if f.claims[peer] != claim || reply.RecordVersion != claim.senderVersion || reply.GreatestEpoch > ownEpoch && !hasOwnHead {
 		return false
 	}
 	claim.isRefuted = true
@@ -108,7 +114,19 @@ func (f *epochFilter) refuteClaim(peer chain.ValidatorID, claim epochClaim, repl
 
 // getProcessEpoch includes the recorded epoch, so that a node which knows of a recovery never denies it.
 func (s *session) getProcessEpoch() statesync.ProcessEpoch {
-	return statesync.ProcessEpoch{RecordVersion: s.network.GetRecordVersion(), GreatestEpoch: max(s.epochFilter.ownEpoch.Load(), s.node.epochs.GetRecord().Epoch)}
+	reply := statesync.ProcessEpoch{RecordVersion: s.network.GetRecordVersion(), GreatestEpoch: max(s.epochFilter.ownEpoch.Load(), s.node.epochs.GetRecord().Epoch)}
+	if head := s.epochFilter.epochHead.Load(); head != nil {
+		reply.Head = *head
+	}
+	return reply
+}
+
+// isInOwnChain reports whether head is a proven ancestor of the node's head, and that is of at most ownEpoch. A block's
+// ID fixes its epoch, so the epoch in head does not count.
+func (s *session) isInOwnChain(head statesync.Head, ownEpoch uint32) bool {
+	stored := s.node.storage.History
+	isAncestor := !head.BlockID.IsZero() && stored.FindAncestorID(head.Height) == head.BlockID
+	return isAncestor && stored.GetAccumulator().GetHead().Epoch <= ownEpoch
 }
 
 // verifyEpochClaims asks the senders of later epochs to confirm them. Without a reply, a claim stays in force.
@@ -120,8 +138,9 @@ func (s *session) verifyEpochClaims(ctx context.Context) error {
 			continue
 		}
 		for peer, reply := range s.syncClient.FetchProcessEpochs(ctx, slices.Collect(maps.Keys(claims))) {
+			hasOwnHead := s.isInOwnChain(reply.Head, ownEpoch)
 			d.runner.step(func(e *engine.Engine, now time.Duration) {
-				if s.epochFilter.refuteClaim(peer, claims[peer], reply, ownEpoch) {
+				if s.epochFilter.refuteClaim(peer, claims[peer], reply, ownEpoch, hasOwnHead) {
 					e.RetractEpochClaim(now, peer)
 				}
 			})

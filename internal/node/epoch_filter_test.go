@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,12 @@ func buildEpochPacket(epoch uint32) []byte {
 }
 
 func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
+	for _, isDeniedByHead := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDeniedByHead=", isDeniedByHead), func(t *testing.T) { checkEpochDenial(t, isDeniedByHead) })
+	}
+}
+
+func checkEpochDenial(t *testing.T, isDeniedByHead bool) {
 	network := startTestNetwork(t, 1)
 	node := network.nodes[0]
 	peer, err := p2p.Listen(p2p.Config{
@@ -32,10 +39,14 @@ func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
 	})
 	require.NoError(t, err)
 	var repliedEpoch, replyCount atomic.Uint32
+	var repliedHead atomic.Pointer[statesync.Head]
 	repliedEpoch.Store(1)
+	node.waitForStatus("it has accepted a block", func(status client.Status) bool { return status.AcceptedHeight > 0 })
+	acceptedHead := node.node.storage.History.GetAccumulator().GetHead()
+	repliedHead.Store(&statesync.Head{Height: acceptedHead.Height, BlockID: chain.Hash{1}, Epoch: 1})
 	statesync.ServeProcessEpoch(peer, func() statesync.ProcessEpoch {
 		replyCount.Add(1)
-		return statesync.ProcessEpoch{RecordVersion: peer.GetRecordVersion(), GreatestEpoch: repliedEpoch.Load()}
+		return statesync.ProcessEpoch{RecordVersion: peer.GetRecordVersion(), GreatestEpoch: repliedEpoch.Load(), Head: *repliedHead.Load()}
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -46,7 +57,7 @@ func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
 		}
 	})
 	node.waitForStatus("it abstains after three confirmations", func(status client.Status) bool { return replyCount.Load() >= 3 && !status.Voting })
-	// The peer has no block or record of that epoch, and states it in both places.
+	// The peer has invented a block of that epoch, so it looks like the survivor of a recovery.
 	var violation error
 	if status := node.waitForStatus("three more confirmations", func(client.Status) bool { return replyCount.Load() >= 6 }); !status.Voting {
 		require.Contains(t, status.Reason, "recovered into epoch 1")
@@ -54,24 +65,29 @@ func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "confirmed-false-epoch", violation)
 
-	repliedEpoch.Store(0)
+	if acceptedHead.Epoch = 1; isDeniedByHead {
+		repliedHead.Store(&acceptedHead)
+	} else {
+		repliedEpoch.Store(0)
+	}
 	node.expectResult(firstPayment, client.StatusAccepted, 0)
 }
 
 func TestNodeConfirmsTheEpochOfItsEngineAndOfItsRecord(t *testing.T) {
 	network := startTestNetwork(t, 2)
 	caller, callee := network.nodes[0].node.currentSession.Load(), network.nodes[1].node.currentSession.Load()
-	requireReply := func(epoch uint32) {
+	requireReply := func(epoch uint32, head statesync.Head) {
 		require.Eventually(t, func() bool {
 			replies := caller.syncClient.FetchProcessEpochs(t.Context(), []chain.ValidatorID{callee.self.ID})
-			return replies[callee.self.ID] == statesync.ProcessEpoch{RecordVersion: callee.network.GetRecordVersion(), GreatestEpoch: epoch}
+			return replies[callee.self.ID] == statesync.ProcessEpoch{RecordVersion: callee.network.GetRecordVersion(), GreatestEpoch: epoch, Head: head}
 		}, testTimeout, 10*time.Millisecond)
 	}
-	requireReply(0)
-	callee.node.currentDriver.Load().runner.inspect(func(*engine.Engine, time.Duration) { callee.epochFilter.raiseOwnEpoch(1) })
-	requireReply(1)
+	requireReply(0, statesync.Head{})
+	head := statesync.Head{Height: 7, BlockID: chain.Hash{7}, Epoch: 1}
+	callee.node.currentDriver.Load().runner.inspect(func(*engine.Engine, time.Duration) { callee.epochFilter.raiseOwnEpoch(1, head) })
+	requireReply(1, head)
 	require.NoError(t, callee.node.epochs.RecordEpoch(2, nil))
-	requireReply(2)
+	requireReply(2, head)
 }
 
 func TestDenialCoversOnlyOneEpochOfOneProcess(t *testing.T) {
@@ -85,12 +101,12 @@ func TestDenialCoversOnlyOneEpochOfOneProcess(t *testing.T) {
 		var filter epochFilter
 		require.True(t, filter.admitDatagram(claimed))
 		claim := filter.selectOpenClaims(0)[peer]
-		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 11}, 0), "a denial by another process")
-		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 10, GreatestEpoch: 1}, 0), "an overstated later epoch")
-		require.True(t, filter.refuteClaim(peer, claim, denial, 0))
+		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 11}, 0, false), "a denial by another process")
+		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 10, GreatestEpoch: 1}, 0, false), "an overstated later epoch")
+		require.True(t, filter.refuteClaim(peer, claim, denial, 0, false))
 		require.False(t, filter.admitDatagram(claimed) || filter.admitMessage(peer, claimed.Payload))
 
 		require.True(t, filter.admitDatagram(other) && filter.admitMessage(peer, other.Payload), name)
-		require.False(t, filter.refuteClaim(peer, claim, denial, 0), "a late denial after %s", name)
+		require.False(t, filter.refuteClaim(peer, claim, denial, 0, false), "a late denial after %s", name)
 	}
 }

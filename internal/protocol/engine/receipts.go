@@ -36,9 +36,14 @@ func (e *Engine) requestReceipt(peer chain.ValidatorID) {
 	}
 }
 
+// receiveReceipt takes an invalid receipt as one of no vote. A correct peer that has it claims none, since
+// GetHeardSequence reads the same bytes. So only a reply that does not arrive leaves a claim in force.
 func (e *Engine) receiveReceipt(from chain.ValidatorID, reply message.ReceiptReply) {
-	askedAt, isOwn := e.step.GetStampTime(reply.Stamp)
-	if sequence, isValid := reply.Receipt.ReadSequence(e.step.Epoch); isOwn && isValid {
+	sequence, isValid := reply.Receipt.ReadSequence(e.step.Epoch)
+	if !isValid {
+		sequence = 0
+	}
+	if askedAt, isOwn := e.step.GetStampTime(reply.Stamp); isOwn {
 		e.gates.NoteReceipt(from, askedAt, sequence)
 	}
 }

@@ -13,4 +13,14 @@ var membershipBugs = []plantedBug{
 		"join.Validator.Name == members.GetMember(slot).Name", "join.Validator == members.GetMember(slot).Validator",
 		"protocol/membership", "TestEarlyJoinRetiresNoKey", "Should be empty",
 	},
+	{
+		"epoch claims: taking any block for one of the node's own chain", "node/epoch_filter.go",
+		"stored.FindAncestorID(head.Height) == head.BlockID", "!stored.FindAncestorID(head.Height).IsZero()",
+		"node", "TestLaterEpochStopsANodeUntilItsSenderDeniesIt", "abstains after three confirmations",
+	},
+	{
+		"receipts: taking a valid one for one of no vote", "protocol/engine/receipts.go",
+		"if !isValid {", "if isValid {",
+		"verify/sim", "TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects", "P2: ",
+	},
 }

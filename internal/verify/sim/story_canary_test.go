@@ -19,9 +19,14 @@ func restartNodes(nodes []*node) {
 	}
 }
 
+// receiptFault is what a canary does to its replies to requests for a receipt.
+type receiptFault string
+
+const validReceipts, invalidReceipts, missingReceipts receiptFault = "valid", "invalid", "missing"
+
 // runFalseClaimStory runs story on five nodes, of which some have restarted beside a canary that overstates
-// HeardSequence. Its receipts are invalid unless hasValidReceipts. The canary is stopped when story begins.
-func runFalseClaimStory(t *testing.T, hasValidReceipts bool, story func(t *testing.T, c *Cluster, canary *node)) {
+// HeardSequence. The canary is stopped when story begins.
+func runFalseClaimStory(t *testing.T, receipts receiptFault, story func(t *testing.T, c *Cluster, canary *node)) {
 	for _, restartedCount := range []int{1, 4} {
 		t.Run(fmt.Sprint("restarted=", restartedCount), func(t *testing.T) {
 			runStory(t, 3, 5, func(t *testing.T, c *Cluster) {
@@ -30,8 +35,10 @@ func runFalseClaimStory(t *testing.T, hasValidReceipts bool, story func(t *testi
 				canary.sickness.rewriteDatagram = func(payload []byte) {
 					if kind := message.Kind(payload[1]); kind == message.KindAnswer {
 						binary.BigEndian.PutUint64(payload[heardSequenceOffset:], 1<<60)
-					} else if kind == message.KindReceiptReply && !hasValidReceipts {
+					} else if kind == message.KindReceiptReply && receipts == invalidReceipts {
 						clear(payload[len(payload)-len(message.Receipt{}):])
+					} else if kind == message.KindReceiptReply && receipts == missingReceipts {
+						clear(payload[message.HeaderSize:]) // Without its stamp, it answers no request.
 					}
 				}
 				restartNodes(c.nodes[:restartedCount])
@@ -44,16 +51,16 @@ func runFalseClaimStory(t *testing.T, hasValidReceipts bool, story func(t *testi
 }
 
 func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
-	for _, hasValidReceipts := range []bool{true, false} {
-		t.Run(fmt.Sprint("hasValidReceipts=", hasValidReceipts), func(t *testing.T) {
-			runFalseClaimStory(t, hasValidReceipts, func(t *testing.T, c *Cluster, _ *node) {
+	for _, receipts := range []receiptFault{validReceipts, invalidReceipts, missingReceipts} {
+		t.Run("receipts="+string(receipts), func(t *testing.T) {
+			runFalseClaimStory(t, receipts, func(t *testing.T, c *Cluster, _ *node) {
 				expectedHeight := len(c.checker.accepted) + 10
 				c.runFor(10 * time.Second)
 				var violation error
 				if height := len(c.checker.accepted); height < expectedHeight {
 					violation = fmt.Errorf("the height is %d, expected %d; n0 reports: %s", height, expectedHeight, c.nodes[0].status.Reason)
 				}
-				if hasValidReceipts {
+				if receipts != missingReceipts {
 					require.NoError(t, violation)
 				} else {
 					knownissue.ExpectFailure(t, "false-claim-outlasts-restart", violation)
@@ -67,7 +74,7 @@ func TestFalseClaimOfLostVotesDoesNotStopRestartedNodes(t *testing.T) {
 func TestRollbackEndsTheStallOverAFalseClaimOfLostVotes(t *testing.T) {
 	for _, restartsAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsAgain=", restartsAgain), func(t *testing.T) {
-			runFalseClaimStory(t, false, func(_ *testing.T, c *Cluster, canary *node) {
+			runFalseClaimStory(t, missingReceipts, func(_ *testing.T, c *Cluster, canary *node) {
 				if c.runFor(5 * time.Second); restartsAgain {
 					restartNodes(c.nodes[:4])
 					c.runFor(5 * time.Second)
