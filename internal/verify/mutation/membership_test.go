@@ -21,6 +21,6 @@ var membershipBugs = []plantedBug{
 	{
 		"receipts: taking a valid one for one of no vote", "protocol/engine/receipts.go",
 		"if !isValid {", "if isValid {",
-		"verify/sim", "TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects", "P2: ",
+		"verify/sim", "TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects", "P5: ",
 	},
 }
