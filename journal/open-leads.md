@@ -7,4 +7,3 @@ Models that tested the system saw these once, or found them by reading. None has
 - By reading: a block read whose client has left [keeps retrying](bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
 - Seen in one of twelve seeds: `TestFailureOfTheProposerAndAllBackupsKeepsP3` exceeded 2 s at `a20bf76d`.
 - Seen once in [a promise check](check-of-the-batched-path.md), with verdicts and three proposers: three transfers took 2.5 s across a change of the proposer, without a fault. A batch may have been lost and not resent.
-- Seen in one of three runs of the [system test](system-test.md)'s seeds 1 to 600, which are not deterministic: after all remedies, an archive node lacked one block (seed 413), and a node did not run (seed 597). Neither is diagnosed.

@@ -52,3 +52,10 @@ More failures were the test's own. Its checks were wrong to assume that a read's
 the history counts as a copy, that a roster of three evicts a dead member, that neither a hand-started node nor a history store holds a copy, and that `down --delete` fails if a host of drained nodes is unreachable.
 
 `attach` in a new directory cannot list the nodes of an emptied host, since nothing records them. The chain evicts them, unless its roster has only three members.
+
+## Two failures in CI
+
+Seed 413 ended with an archive node that lacked one block, which looked like a loss. The block was on two disks. The seed had destroyed every copy of the following 191 blocks and of their ID lists, so nothing
+could prove it, and both nodes withheld it. `adopt-history` refuses a span that has a hash, and its message named no other remedy. It now names `discard --force`, and the test applies that if the span's last block is lost.
+
+In seed 597 the test expected the superseded copy of a node to run after the current copy had drained.

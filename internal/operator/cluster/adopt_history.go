@@ -41,7 +41,7 @@ func AdoptHistory(ctx context.Context, network *apply.Executor, name string, hei
 		case !slices.Equal(withheld, previous):
 			previous, progressAt = withheld, time.Now()
 		case time.Since(progressAt) > archiveChangeTimeout:
-			return fmt.Errorf("%s still withholds heights %s: only blocks whose span has no hash on the chain can be adopted; start a node that has their ID lists", name, withheld)
+			return fmt.Errorf("%s still withholds heights %s: only blocks whose span has no hash on the chain can be adopted; start a node that has their ID lists. If none is left, run 'snownet discard --force %[2]s'", name, withheld)
 		}
 		err = submitArchiveChanges(ctx, network, current, []client.ArchiveChange{{Kind: client.AdoptHistory, Heights: heights}})
 		if client.HasCode(err, client.CodeForbidden) || !clock.Sleep(ctx, archiveChangeInterval) {

@@ -59,8 +59,14 @@ type nodeDirectory struct {
 func (d nodeDirectory) getDataPath() string { return filepath.Join(d.path, "data") }
 
 // listNodeDirectories returns the directories of the nodes that have a record and have not drained.
+// A superseded copy of a node drains with the current one.
 func (w *world) listNodeDirectories() []nodeDirectory {
-	return filterSlice(w.listAllNodeDirectories(), func(directory nodeDirectory) bool { return !directory.hasLeft })
+	directories := w.listAllNodeDirectories()
+	return filterSlice(directories, func(directory nodeDirectory) bool {
+		return !directory.hasLeft && !slices.ContainsFunc(directories, func(other nodeDirectory) bool {
+			return other.name == directory.name && statefile.Exists(filepath.Join(other.path, "drained"))
+		})
+	})
 }
 
 func (w *world) listAllNodeDirectories() (directories []nodeDirectory) {

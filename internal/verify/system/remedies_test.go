@@ -197,8 +197,9 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 			continue
 		}
 		for _, withheld := range listed.Detail.WithheldRanges {
-			if lost.Contains(withheld.Last + 1) { // The lost block was their proof.
-				run("adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last))
+			// The lost block was their proof.
+			if lost.Contains(withheld.Last+1) && !run("adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last)) {
+				lost = w.recordUnprovableHeights(withheld.Last)
 			}
 		}
 	}
@@ -206,6 +207,19 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		run(slices.Concat([]string{"discard", fmt.Sprint(missing.First, "-", missing.Last)}, []string{"--force"}[:min(round/2, 1)])...)
 	}
 	return isUp && len(unfinished) == 0 && len(status.MissingHeights) == 0
+}
+
+// recordUnprovableHeights counts the span of height as lost if its last block is, since its ID list was lost with that block.
+// It returns all lost heights.
+func (w *world) recordUnprovableHeights(height uint64) heights {
+	spanLength := w.snapshotInterval
+	spanEnd := (height + spanLength - 1) / spanLength * spanLength
+	return readLocked(w, func() heights {
+		if w.blocks.lost.Contains(spanEnd) {
+			w.blocks.lost = uniteHeights(w.blocks.lost, newHeights(spanEnd-spanLength+1, spanEnd))
+		}
+		return w.blocks.lost
+	})
 }
 
 func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) bool) {
