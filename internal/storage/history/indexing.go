@@ -21,6 +21,7 @@ const (
 	// A run of the index ends after maxRunBytes, which are 280,000 transfers, or after maxRunBlocks. A statement scans the blocks above the last run.
 	maxRunBytes            = 24 << 20
 	maxRunBlocks           = 2048
+	stagedRunFactor        = 16
 	compactionPollInterval = 20 * time.Millisecond
 	// minFreeIndexBytes is the free space below which the index does not grow, so that it leaves the disk to the log.
 	minFreeIndexBytes = 256 << 20
@@ -161,18 +162,24 @@ func addToRun(run *index.Run, payload []byte) error {
 }
 
 // planRun returns the start of the highest range of checked heights outside indexed. The newest heights wait until they fill a run.
+// A staged History, which has no validator's memory limit, adds a backlog in longer runs, since those need fewer compactions.
 func (h *History) planRun(indexed []interval.Range) (heights interval.Range, isDue bool) {
-	newestHeight, maxBytes := h.GetNewestRange().Last, min(maxRunBytes, h.segmentBytes)
+	newestHeight, runBytes, factor := h.GetNewestRange().Last, min(maxRunBytes, h.segmentBytes), 1
+	if h.isStaged {
+		factor = stagedRunFactor
+	}
 	for _, missing := range slices.Backward(interval.Subtract(h.ListCheckedRanges(), indexed)) {
 		var size int64
-		for height := missing.First; height <= missing.Last; height++ {
-			size += h.sumPayloadSizes(interval.Range{First: height, Last: height})
-			if size >= maxBytes || height-missing.First+1 == maxRunBlocks || height == missing.Last && height < newestHeight {
-				return interval.Range{First: missing.First, Last: height}, true
-			}
+		heights = interval.Range{First: missing.First, Last: missing.First - 1}
+		for heights.Last < missing.Last && size < int64(factor)*runBytes && heights.Last+1-heights.First < uint64(factor)*maxRunBlocks {
+			heights.Last++
+			size += h.sumPayloadSizes(interval.Range{First: heights.Last, Last: heights.Last})
+		}
+		if size >= runBytes || heights.Last+1-heights.First >= maxRunBlocks || heights.Last < newestHeight {
+			return heights, true
 		}
 	}
-	return heights, false
+	return interval.Range{}, false
 }
 
 // sumPayloadSizes returns the encoded size of the stored blocks at heights.
