@@ -186,7 +186,8 @@ func TestAttachTakesOver(t *testing.T) {
 	names, err = Add(t.Context(), original, AddOptions{})
 	requireNames(t, names, err, "n5")
 	var lines []string
-	err = successor.ReadLogs(t.Context(), observe.LogOptions{Selector: selectNames("n1", "n4"), LineCount: 1}, func(_, line string) error {
+	err = successor.ReadLogs(t.Context(), observe.LogOptions{Selector: selectNames("n1", "n4"), LineCount: 1}, func(logged observe.LogLine) error {
+		line := logged.Text
 		lines = append(lines, line)
 		return nil
 	})

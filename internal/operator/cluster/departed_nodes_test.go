@@ -26,7 +26,7 @@ func TestChurnOffersALogBeforeItDeletesTheNode(t *testing.T) {
 	require.NoError(t, err)
 	defer endCommand()
 	c := &churner{network: network, beforeDelete: func(ctx context.Context, names []string) {
-		require.NoError(t, network.ReadLogs(ctx, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: 1}, func(string, string) error {
+		require.NoError(t, network.ReadLogs(ctx, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: 1}, func(observe.LogLine) error {
 			lineCount++
 			return nil
 		}))

@@ -3,14 +3,20 @@ package host
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"time"
 )
 
 // maxLogChunkSize bounds what one call reads from one file. The caller asks again for the rest.
 const maxLogChunkSize = 4 << 20
+
+// rotatedLogPattern matches the names that lumberjack gives to the predecessors of logFileName, which sort by time.
+const rotatedLogPattern = "node-*.log"
 
 // LogCursor is a position in each of a node's two log files.
 type LogCursor struct {
@@ -24,6 +30,8 @@ type LogRequest struct {
 	// Cursors says where to continue. A node without one gets the last LineCount lines of each file.
 	Cursors   map[string]LogCursor `json:"cursors,omitempty"`
 	LineCount int                  `json:"line_count"`
+	// SinceMs, if set, limits those to the lines of that many milliseconds, but includes the rotated files.
+	SinceMs int64 `json:"since_ms,omitempty"`
 }
 
 // LogChunk holds complete lines of one node's log, followed by those of its standard error.
@@ -31,6 +39,20 @@ type LogChunk struct {
 	Name   string    `json:"name"`
 	Lines  []string  `json:"lines"`
 	Cursor LogCursor `json:"cursor"`
+	// Times has the time of each line. For standard error, that is when the file was last written.
+	Times []time.Time `json:"times,omitempty"`
+}
+
+// appendLines appends those of a file's lines that are not before since, and of them at most the last lineCount.
+func (c *LogChunk) appendLines(lines []string, times []time.Time, since time.Time, lineCount int) {
+	firstIndex := len(c.Lines)
+	for index, line := range lines {
+		if !times[index].Before(since) {
+			c.Lines, c.Times = append(c.Lines, line), append(c.Times, times[index])
+		}
+	}
+	endIndex := max(firstIndex, len(c.Lines)-max(0, lineCount))
+	c.Lines, c.Times = slices.Delete(c.Lines, firstIndex, endIndex), slices.Delete(c.Times, firstIndex, endIndex)
 }
 
 // ReadLogs implements Host.
@@ -43,21 +65,61 @@ func (l *Local) ReadLogs(_ context.Context, request LogRequest) ([]LogChunk, err
 		} else if err != nil {
 			return nil, err
 		}
-		cursor, hasCursor := request.Cursors[name]
-		readLines := func(fileName string, offset *int64) ([]string, error) {
-			if hasCursor {
-				return readLinesFrom(current.getPath(fileName), offset)
-			}
-			return readLastLines(current.getPath(fileName), offset, request.LineCount)
-		}
-		logLines, logErr := readLines(logFileName, &cursor.LogOffset)
-		outputLines, outputErr := readLines(outputFileName, &cursor.OutputOffset)
+		chunk := LogChunk{Name: name, Cursor: request.Cursors[name]}
+		logErr := current.readLogFile(&chunk, request, logFileName, rotatedLogPattern, &chunk.Cursor.LogOffset)
+		outputErr := current.readLogFile(&chunk, request, outputFileName, outputFileName+".1", &chunk.Cursor.OutputOffset)
 		if err := errors.Join(logErr, outputErr); err != nil {
 			return nil, err
 		}
-		chunks = append(chunks, LogChunk{Name: name, Lines: append(logLines, outputLines...), Cursor: cursor})
+		chunks = append(chunks, chunk)
 	}
 	return chunks, nil
+}
+
+// readLogFile appends the requested lines of one file to chunk, and advances offset. rotatedPattern matches the file's predecessors.
+func (r *record) readLogFile(chunk *LogChunk, request LogRequest, fileName, rotatedPattern string, offset *int64) error {
+	path := r.getPath(fileName)
+	if _, hasCursor := request.Cursors[chunk.Name]; hasCursor {
+		lines, err := readLinesFrom(path, offset)
+		chunk.appendLines(lines, listLineTimes(path, lines), time.Time{}, len(lines))
+		return err
+	} else if request.SinceMs == 0 {
+		lines, err := readLastLines(path, offset, request.LineCount)
+		chunk.appendLines(lines, listLineTimes(path, lines), time.Time{}, len(lines))
+		return err
+	}
+	var lines []string
+	var times []time.Time
+	rotatedNames, _ := fs.Glob(os.DirFS(r.directory), rotatedPattern) // The pattern is valid.
+	for _, name := range append(rotatedNames, fileName) {
+		for *offset = 0; ; {
+			previousOffset := *offset
+			added, err := readLinesFrom(r.getPath(name), offset)
+			if err != nil {
+				return err
+			}
+			if lines, times = append(lines, added...), append(times, listLineTimes(r.getPath(name), added)...); *offset <= previousOffset {
+				break
+			}
+		}
+	}
+	chunk.appendLines(lines, times, time.Now().Add(-time.Duration(request.SinceMs)*time.Millisecond), request.LineCount)
+	return nil
+}
+
+// listLineTimes returns the time that each of lines states, or else the modification time of their file.
+func listLineTimes(path string, lines []string) []time.Time {
+	var modifiedAt time.Time
+	if info, err := os.Stat(path); err == nil {
+		modifiedAt = info.ModTime()
+	}
+	times := make([]time.Time, len(lines))
+	for index, line := range lines {
+		record := struct{ Time time.Time }{modifiedAt}
+		_ = json.Unmarshal([]byte(line), &record) // A stack dump is not JSON.
+		times[index] = record.Time
+	}
+	return times
 }
 
 // readLinesFrom returns the complete lines from offset on, and advances offset past them. A file

@@ -51,6 +51,8 @@ type logRecord struct {
 	ValidatorID string    `json:"validator_id"`
 	Height      uint64    `json:"height"`
 	line        string
+	// writtenAt dates a line that states no Time. It is zero if the host does not tell.
+	writtenAt time.Time
 }
 
 // readLogs keeps the ends of the most telling logs in memory, because the network is deleted next.
@@ -93,10 +95,10 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 
 func (r *rehearsal) readNodeLogs(ctx context.Context, names []string) map[string][]logRecord {
 	logs, options := map[string][]logRecord{}, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: readLogLineCount}
-	err := r.network.ReadLogs(ctx, options, func(name, line string) error {
-		record := logRecord{line: line}
-		_ = json.Unmarshal([]byte(line), &record) // A stack dump is not JSON.
-		logs[name] = append(logs[name], record)
+	err := r.network.ReadLogs(ctx, options, func(line observe.LogLine) error {
+		record := logRecord{line: line.Text, writtenAt: line.Time}
+		_ = json.Unmarshal([]byte(line.Text), &record) // A stack dump is not JSON.
+		logs[line.Node] = append(logs[line.Node], record)
 		return nil
 	})
 	if err != nil {
