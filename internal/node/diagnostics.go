@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/diagnostics"
 )
 
@@ -39,9 +38,9 @@ func (n *Node) getUsage() diagnostics.Usage {
 	return diagnostics.Usage{
 		CPUSeconds: status.CPUSeconds, VerificationSeconds: readMetric(n.metrics.verificationSeconds).GetCounter().GetValue(),
 		VerifiedSignatures: status.Counters["verified_signatures"], IssuedVerdicts: status.Counters["issued_verdicts"],
-		AcceptedTransfers: status.Traffic.AcceptedTransfers, Height: status.AcceptedHeight, ProposedBlocks: status.Counters["proposed_blocks"],
+		AcceptedTransfers: status.Traffic.AcceptedTransfers, ProposedBlocks: status.Counters["proposed_blocks"],
 		SentBytes:    status.Counters["p2p_datagram_bytes_sent"] + status.Counters["p2p_stream_bytes_sent"],
 		WrittenBytes: uint64(readMetric(n.metrics.writtenBytes).GetCounter().GetValue()),
-		IsServing:    status.Health == client.HealthServing, IsBackup: status.Backup == status.Name, IsCollector: slices.Contains(status.Collectors, status.Name),
+		IsBackup:     status.Backup == status.Name, IsCollector: slices.Contains(status.Collectors, status.Name),
 	}
 }

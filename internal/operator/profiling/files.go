@@ -2,16 +2,16 @@ package profiling
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/google/pprof/profile"
+
+	"rowena.example/snownet/internal/operator/host"
 )
 
 const fileSuffix = ".pprof"
@@ -33,61 +33,57 @@ func CheckUnused(directory string) error {
 	return nil
 }
 
-// SaveFiles writes each profile of recordings to directory, and then the sum for each release.
+// SaveFiles writes each profile of recordings to directory, and then those of SaveReleaseFiles.
 func SaveFiles(directory string, recordings []Recording) ([]File, error) {
-	files, byRelease := []File{}, map[File][][]byte{}
+	files, err := saveSums(directory, recordings, func(recording Recording) File { return File{Release: recording.Release, Node: recording.Node} })
+	if err != nil {
+		return nil, err
+	}
+	releaseFiles, err := SaveReleaseFiles(directory, recordings)
+	return append(files, releaseFiles...), err
+}
+
+// SaveReleaseFiles writes, for each release and kind, the sum of the profiles in recordings to directory.
+func SaveReleaseFiles(directory string, recordings []Recording) ([]File, error) {
+	return saveSums(directory, recordings, func(recording Recording) File { return File{Release: recording.Release} })
+}
+
+// saveSums adds up the profiles of one kind for which selectFile returns the same File.
+func saveSums(directory string, recordings []Recording, selectFile func(Recording) File) ([]File, error) {
+	files, profilesByFile := []File{}, map[File][]*profile.Profile{}
 	for _, recording := range recordings {
-		for _, kind := range []struct {
-			name    string
-			encoded []byte
-		}{{"cpu", recording.CPU}, {"heap", recording.Heap}} {
-			if kind.encoded == nil {
+		for index, encoded := range [][]byte{recording.CPU, recording.Heap} {
+			if encoded == nil {
 				continue
 			}
-			path, err := SaveProfile(directory, recording.Node+"-"+kind.name, kind.encoded)
-			if err != nil {
-				return nil, err
+			parsed, err := profile.ParseData(encoded)
+			if err = cmp.Or(err, host.ValidateLabel("release", recording.Release)); err != nil {
+				return nil, fmt.Errorf("read a profile of %s: %w", recording.Node, err)
 			}
-			sum := File{Kind: kind.name, Release: recording.Release}
-			files, byRelease[sum] = append(files, File{path, kind.name, recording.Release, recording.Node}), append(byRelease[sum], kind.encoded)
+			file := selectFile(recording)
+			file.Kind = []string{"cpu", "heap"}[index]
+			file.Path = filepath.Join(directory, cmp.Or(file.Node, "release-"+file.Release)+"-"+file.Kind+fileSuffix)
+			if profilesByFile[file] = append(profilesByFile[file], parsed); len(profilesByFile[file]) == 1 {
+				files = append(files, file)
+			}
 		}
 	}
-	getStem := func(sum File) string { return "release-" + sum.Release + "-" + sum.Kind }
-	for _, sum := range slices.SortedFunc(maps.Keys(byRelease), func(x, y File) int { return strings.Compare(getStem(x), getStem(y)) }) {
-		var err error
-		if sum.Path, err = SaveProfile(directory, getStem(sum), byRelease[sum]...); err != nil {
-			return nil, err
+	for _, file := range files {
+		if err := saveSum(file.Path, profilesByFile[file]); err != nil {
+			return nil, fmt.Errorf("write %s: %w", file.Path, err)
 		}
-		files = append(files, sum)
 	}
 	return files, nil
 }
 
-// SaveProfile writes the sum of encoded profiles to a file in directory whose name begins with stem.
-func SaveProfile(directory, stem string, encoded ...[]byte) (path string, err error) {
-	sum, err := MergeProfiles(encoded...)
+func saveSum(path string, profiles []*profile.Profile) error {
+	sum, err := profile.Merge(profiles)
 	if err != nil {
-		return "", fmt.Errorf("profile %s: %w", stem, err)
+		return err
 	}
 	var contents bytes.Buffer
-	if err := errors.Join(sum.Write(&contents), os.MkdirAll(directory, 0o755)); err != nil {
-		return "", err
+	if err := errors.Join(sum.Write(&contents), os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
+		return err
 	}
-	root, err := os.OpenRoot(directory) // A host supplies the release's name in stem.
-	if err != nil {
-		return "", err
-	}
-	return filepath.Join(directory, stem+fileSuffix), errors.Join(root.WriteFile(stem+fileSuffix, contents.Bytes(), 0o644), root.Close())
-}
-
-// MergeProfiles returns the sum of one or more encoded profiles.
-func MergeProfiles(encoded ...[]byte) (*profile.Profile, error) {
-	profiles := make([]*profile.Profile, len(encoded))
-	for index, data := range encoded {
-		var err error
-		if profiles[index], err = profile.ParseData(data); err != nil {
-			return nil, err
-		}
-	}
-	return profile.Merge(profiles)
+	return os.WriteFile(path, contents.Bytes(), 0o644)
 }

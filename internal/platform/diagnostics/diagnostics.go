@@ -43,7 +43,6 @@ type Usage struct {
 	VerifiedSignatures  uint64  `json:"verified_signatures"`
 	IssuedVerdicts      uint64  `json:"issued_verdicts"`
 	AcceptedTransfers   uint64  `json:"accepted_transfers"`
-	Height              uint64  `json:"height"`
 	ProposedBlocks      uint64  `json:"proposed_blocks"`
 	SentBytes           uint64  `json:"sent_bytes"`
 	WrittenBytes        uint64  `json:"written_bytes"`
@@ -51,7 +50,6 @@ type Usage struct {
 	// LiveHeapBytes is 0 unless the request asked for a collection.
 	LiveHeapBytes uint64 `json:"live_heap_bytes,omitempty"`
 
-	IsServing   bool `json:"serving,omitempty"`
 	IsBackup    bool `json:"backup,omitempty"`
 	IsCollector bool `json:"collector,omitempty"`
 }

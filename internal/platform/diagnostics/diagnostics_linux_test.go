@@ -13,7 +13,7 @@ import (
 func startServer(t *testing.T) *Client {
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
-	go func() { result <- Serve(ctx, t.Name(), func() Usage { return Usage{Height: 7} }) }()
+	go func() { result <- Serve(ctx, t.Name(), func() Usage { return Usage{AcceptedTransfers: 7} }) }()
 	client := NewClient(os.Getpid(), t.Name())
 	t.Cleanup(func() {
 		client.Close()
@@ -35,7 +35,7 @@ func TestLiveHeapCountsOnlyReachableMemory(t *testing.T) {
 	runtime.KeepAlive(retained)
 	after, err := client.ReadUsage(t.Context(), true)
 	require.NoError(t, err)
-	require.EqualValues(t, 7, after.Height)
+	require.EqualValues(t, 7, after.AcceptedTransfers)
 	require.InDelta(t, size, float64(before.LiveHeapBytes)-float64(after.LiveHeapBytes), size/8)
 }
 
