@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -65,6 +66,23 @@ func FindLoadedWindows(resultsPath string, timeZero time.Time, windows []Window)
 		}
 		return nil
 	})
+}
+
+// FindSlowestTransfer returns the slowest conflict-free transfer that was scheduled in window, or the first that is
+// pending, whose latency is the highest possible one. Without any, it returns the beginning of window.
+func FindSlowestTransfer(resultsPath string, timeZero time.Time, window Window) (scheduledAt, latency time.Duration, err error) {
+	scheduledAt = window.Begin
+	err = results.ScanFile(resultsPath, func(row results.Row) error {
+		rowScheduledAt, _ := getRowOffsets(row, timeZero)
+		if row.Status == results.Pending {
+			row.Latency = math.MaxInt64
+		}
+		if row.Kind == results.KindFree && window.containsOffset(rowScheduledAt) && (row.Latency > latency || row.Latency == latency && rowScheduledAt < scheduledAt) {
+			scheduledAt, latency = rowScheduledAt, row.Latency
+		}
+		return nil
+	})
+	return scheduledAt, latency, err
 }
 
 func getRowOffsets(row results.Row, timeZero time.Time) (scheduledAt, answeredAt time.Duration) {

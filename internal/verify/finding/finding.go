@@ -61,6 +61,8 @@ type Location struct {
 	Row *uint64 `json:"row,omitempty"`
 	// Log is the path of the saved log of Node, relative to the report.
 	Log string `json:"log,omitempty"`
+	// Phase is the phase of a rehearsal that the finding is about, if that does not follow from Time.
+	Phase string `json:"phase,omitempty"`
 }
 
 // Finding is one violation, with the Verdict Fail, or one piece of missing evidence.

@@ -154,7 +154,7 @@ func (c *Comparison) compareChecks() {
 		case index < 0 && (problem.Group == LimitGroup || problem.Group == StepGroup) || c.runB.IsInterrupted:
 			c.Notes = append(c.Notes, fmt.Sprintf("%q fails in B, under other conditions than A had", problem.Name))
 		default:
-			c.Regressions = append(c.Regressions, fmt.Sprintf("%q fails only in B: %s", problem.Name, c.runB.FormatFinding(problem.First)))
+			c.Regressions = append(c.Regressions, fmt.Sprintf("%q fails only in B: %s", problem.Name, c.runB.FormatFinding(problem.Check, problem.First)))
 		}
 	}
 	if a, b := c.runA.Setup, c.runB.Setup; a.Platform != b.Platform || a.CoreCount != b.CoreCount {

@@ -31,6 +31,8 @@ var (
 	//go:embed page/report.css
 	pageStylesheet string
 
+	verdictClasses = map[finding.Verdict]string{finding.Pass: "good", finding.Fail: "bad", finding.Unchecked: "warning"}
+
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"formatNames":   inventory.FormatNames,
 		"formatCount":   func(count int64) string { return formatNumber(float64(count)) },
@@ -39,9 +41,13 @@ var (
 		"shortenName":   shortenName,
 		"formatSeconds": func(seconds *float64) string { return fmt.Sprintf("%.0f s", *seconds) },
 		"join":          strings.Join,
-		"getVerdictClass": func(verdict finding.Verdict) string {
-			return map[finding.Verdict]string{finding.Pass: "good", finding.Fail: "bad", finding.Unchecked: "warning"}[verdict]
+		"getOutcomeClass": func(run *Run) string {
+			if run.IsOnlyInterrupted() {
+				return verdictClasses[finding.Unchecked]
+			}
+			return verdictClasses[run.Verdict]
 		},
+		"getVerdictClass": func(verdict finding.Verdict) string { return verdictClasses[verdict] },
 	}).ParseFS(templateFiles, "page/*.html"))
 )
 
@@ -76,8 +82,8 @@ type checkSection struct {
 }
 
 func (r *Run) listCheckSections() (sections []checkSection) {
-	titles := map[Group]string{PromiseGroup: "Promises", ConformanceGroup: "Releases", LimitGroup: "Limits", StepGroup: "Steps", RunGroup: "Network and load"}
-	for _, group := range []Group{PromiseGroup, ConformanceGroup, LimitGroup, StepGroup, RunGroup} {
+	titles := map[Group]string{PromiseGroup: "Promises", ConformanceGroup: "Releases", ComparisonGroup: "Candidate against baseline", LimitGroup: "Limits", StepGroup: "Steps", RunGroup: "Network and load"}
+	for _, group := range []Group{PromiseGroup, ConformanceGroup, ComparisonGroup, LimitGroup, StepGroup, RunGroup} {
 		if checks := slices.DeleteFunc(slices.Clone(r.Checks), func(check Check) bool { return check.Group != group }); len(checks) > 0 {
 			sections = append(sections, checkSection{titles[group], checks})
 		}

@@ -46,7 +46,7 @@ func (r *Run) writeJUnit(output io.Writer) error {
 		testCase := junitCase{Name: check.Name, ClassName: r.Name + "." + string(check.Group)}
 		lines := []string{check.Detail}
 		for _, found := range check.Findings {
-			lines = append(lines, r.FormatFinding(found))
+			lines = append(lines, r.FormatFinding(check, found))
 		}
 		// Some viewers show only the message, and others only the body.
 		switch outcome := (&junitOutcome{lines[min(1, len(lines)-1)], strings.Join(lines, "\n")}); {

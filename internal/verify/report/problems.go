@@ -47,6 +47,43 @@ func (r *Run) ConvertSeconds(seconds float64) time.Time {
 	return r.TimeZero.Add(time.Duration(seconds * float64(time.Second)))
 }
 
+// InterruptCheck is the finding.Finding.Check of an interrupt.
+const InterruptCheck = "interrupt"
+
+// IsInterrupt reports whether the check has failed only because the run was interrupted.
+func (c Check) IsInterrupt() bool {
+	return len(c.Findings) > 0 && c.Findings[0].Check == InterruptCheck
+}
+
+// IsOnlyInterrupted reports whether the run was interrupted before any other check had failed. It then says nothing about a release.
+func (r *Run) IsOnlyInterrupted() bool {
+	return r.IsInterrupted && !slices.ContainsFunc(r.Checks, func(check Check) bool { return check.Verdict == finding.Fail && !check.IsInterrupt() })
+}
+
+// GetHeadline returns the check's Name, reworded if it has failed or lacks evidence.
+func (c Check) GetHeadline() string {
+	switch {
+	case c.Verdict == finding.Fail:
+		return cmp.Or(c.Failure, "Violated: "+c.Name)
+	case c.IsEvidenceMissing:
+		return "Not checked: " + c.Name
+	}
+	return c.Name
+}
+
+// HasSubchecks reports whether the check's findings come from several checks, whose names tell them apart.
+func (c Check) HasSubchecks() bool { return c.Group == PromiseGroup || c.Group == ConformanceGroup }
+
+// FindPhase returns the name of the phase at seconds, or "". Of several, it is the one that began last.
+func (r *Run) FindPhase(seconds float64) string {
+	for _, phase := range slices.Backward(r.Phases) {
+		if phase.containsSeconds(seconds) {
+			return phase.Name
+		}
+	}
+	return ""
+}
+
 // FormatTime says when something was found, such as `at 12.3 s, in "upgrade"`, or returns "" if that is unknown.
 func (r *Run) FormatTime(found finding.Finding) string {
 	seconds := found.Time.Sub(r.TimeZero).Seconds()
@@ -56,20 +93,19 @@ func (r *Run) FormatTime(found finding.Finding) string {
 	case r.TimeZero.IsZero() || seconds < 0:
 		return "at " + found.Time.Format("15:04:05 MST") + ", before the load"
 	}
-	for _, phase := range slices.Backward(r.Phases) {
-		// A step fails at its end, when the next phase begins.
-		if phase.containsSeconds(max(0, seconds-0.002)) {
-			return fmt.Sprintf(`at %.1f s, in "%s"`, seconds, shortenName(phase.Name))
-		}
+	if name := cmp.Or(found.Phase, r.FindPhase(seconds)); name != "" {
+		return fmt.Sprintf(`at %.1f s, in "%s"`, seconds, shortenName(name))
 	}
 	return fmt.Sprintf("at %.1f s", seconds)
 }
 
-// FormatFinding returns the time, the name of the check, the message and the log, whichever are known.
-func (r *Run) FormatFinding(found finding.Finding) string {
+// FormatFinding returns the time, the message and the log of one of check's findings, whichever are known.
+func (r *Run) FormatFinding(check Check, found finding.Finding) string {
 	text := found.Message
-	if when := r.FormatTime(found); when != "" {
+	if when := r.FormatTime(found); when != "" && check.HasSubchecks() {
 		text = fmt.Sprintf("%s, %s: %s", when, found.Check, text)
+	} else if when != "" {
+		text = when + ": " + text
 	}
 	if found.Log != "" {
 		text += " (see " + found.Log + ")"
@@ -82,17 +118,27 @@ func (r *Run) FormatFinding(found finding.Finding) string {
 func (r *Run) FindFirstSecond(phase Phase, metric Metric, isExceeded func(value float64) bool) float64 {
 	var seconds []Phase
 	for _, second := range cmp.Or(r.Replay, &replay.Summary{}).Series {
-		seconds = append(seconds, Phase{BeginSeconds: float64(second.Second), LatencyMs: second.LatencyMs})
+		if begin := float64(second.Second); begin+1 > phase.BeginSeconds && begin < phase.EndSeconds {
+			seconds = append(seconds, Phase{BeginSeconds: max(begin, phase.BeginSeconds), LatencyMs: second.LatencyMs})
+		}
 	}
 	for index, sample := range r.Samples {
-		second := Phase{BeginSeconds: sample.Seconds, EndSeconds: math.Inf(1)}
-		second.SummarizeResources(r.Samples[index : index+1])
-		second.EndSeconds = 0 // It has no throughput.
-		seconds = append(seconds, second)
+		if phase.containsSeconds(sample.Seconds) {
+			second := Phase{BeginSeconds: sample.Seconds, EndSeconds: math.Inf(1)}
+			second.SummarizeResources(r.Samples[index : index+1])
+			second.EndSeconds = 0 // It has no throughput.
+			seconds = append(seconds, second)
+		}
+	}
+	for index, count := range r.AcceptedBySecond {
+		// The first second lacks the answers that are still under way.
+		if begin := float64(index); index > 0 && begin >= phase.BeginSeconds && begin+1 <= phase.EndSeconds {
+			seconds = append(seconds, Phase{BeginSeconds: begin, EndSeconds: begin + 1, AcceptedPerSecond: float64(count)})
+		}
 	}
 	for _, second := range seconds {
-		if value, isMeasured := metric.Measure(second); isMeasured && isExceeded(value) && second.BeginSeconds+1 > phase.BeginSeconds && second.BeginSeconds < phase.EndSeconds {
-			return max(second.BeginSeconds, phase.BeginSeconds)
+		if value, isMeasured := metric.Measure(second); isMeasured && isExceeded(value) {
+			return second.BeginSeconds
 		}
 	}
 	return phase.BeginSeconds

@@ -211,7 +211,7 @@ func TestSummaryBeginsWithTheEarliestFailure(t *testing.T) {
 	slowSecond := run.FindFirstSecond(run.Total, P50, func(value float64) bool { return value > 500 })
 	run.Checks = []Check{newCheck("missing", finding.Unchecked, 1), newCheck("effect", finding.Fail, 3), newCheck("cause", finding.Fail, slowSecond)}
 	require.Contains(t, run.Format(), `FAIL: test
-fail "cause": at 2.0 s, in "phase", check: message
-fail "effect": at 3.0 s, in "phase", check: message
-unchecked "missing": at 1.0 s`)
+Violated: cause: at 2.0 s, in "phase": message
+Violated: effect: at 3.0 s, in "phase": message
+Not checked: missing: at 1.0 s`)
 }

@@ -25,6 +25,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/audit"
+	"rowena.example/snownet/internal/verify/canary"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -51,8 +52,16 @@ type Run struct {
 	Setup         Setup      `json:"setup"`
 	Checks        []Check    `json:"checks"`
 	Exercises     []Exercise `json:"exercises,omitempty"`
+	// ReleaseComparisons has the result of each compare step.
+	ReleaseComparisons []canary.Comparison `json:"release_comparisons,omitempty"`
 	// Logs has the paths of the saved logs of nodes, relative to the output directory.
 	Logs []string `json:"logs,omitempty"`
+	// RepeatCommand is a shell command that runs the same scenario with the same seed and binaries.
+	RepeatCommand string `json:"repeat_command,omitempty"`
+	// KeptDirectory holds the network, if the run has left it running.
+	KeptDirectory string `json:"kept_directory,omitempty"`
+	// WorstPhase names the phase that delayed the slowest transfer, if there are several.
+	WorstPhase string `json:"worst_phase,omitempty"`
 	// Notes qualify the result without changing the verdict.
 	Notes []string `json:"notes,omitempty"`
 
@@ -105,6 +114,7 @@ type Group string
 const (
 	PromiseGroup     Group = "promise"
 	ConformanceGroup Group = "release"
+	ComparisonGroup  Group = "canary"
 	LimitGroup       Group = "limit"
 	StepGroup        Group = "step"
 	RunGroup         Group = "run"
@@ -117,6 +127,8 @@ type Check struct {
 	Verdict  finding.Verdict   `json:"verdict"`
 	Detail   string            `json:"detail"`
 	Findings []finding.Finding `json:"findings,omitempty"`
+	// Failure says what went wrong if the check has failed, whereas Name says what was expected.
+	Failure string `json:"failure,omitempty"`
 	// IsEvidenceMissing distinguishes "could not be checked" from "did not apply to this run".
 	IsEvidenceMissing bool `json:"evidence_missing,omitempty"`
 }

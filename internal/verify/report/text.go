@@ -3,9 +3,12 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/verify/canary"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -46,26 +49,55 @@ func (r *Run) Format() string {
 		}
 		table.appendRow()
 	}
+	for _, comparison := range r.ReleaseComparisons {
+		appendReleaseComparison(&table, comparison)
+	}
 	for _, check := range r.Checks {
-		table.appendRow(check.Verdict.String(), string(check.Group), check.Name+": "+check.Detail)
+		table.appendRow(check.Verdict.String(), string(check.Group), strings.TrimSuffix(check.GetHeadline()+": "+check.Detail, ": "))
 		for _, found := range check.Findings {
-			table.appendRow("", "", "- "+r.FormatFinding(found))
+			table.appendRow("", "", "- "+r.FormatFinding(check, found))
 		}
 	}
 	for _, release := range r.listExercisesByRelease() {
 		done, omitted := release.listNames(true), release.listNames(false)
 		table.appendRow("exercised", release.Name, cmp.Or(done, "nothing")+"; not exercised: "+cmp.Or(omitted, "nothing"))
 	}
+	if r.WorstPhase != "" {
+		table.appendRow("note", "", r.DescribeWorstPhase())
+	}
 	for _, note := range r.Notes {
 		table.appendRow("note", "", note)
 	}
 	table.appendRow()
-	table.appendRow(strings.ToUpper(r.Verdict.String()) + ": " + r.Name)
+	table.appendRow(strings.ToUpper(r.GetOutcome()) + ": " + r.Name)
 	for _, problem := range r.SummarizeProblems() {
-		table.appendRow(fmt.Sprintf("%s \"%s\": %s", problem.Verdict, problem.Name, r.FormatFinding(problem.First)))
+		table.appendRow(problem.GetHeadline() + ": " + r.FormatFinding(problem.Check, problem.First))
+	}
+	if r.Verdict != finding.Pass && r.RepeatCommand != "" {
+		table.appendRow("repeat: " + r.RepeatCommand)
+	}
+	if r.KeptDirectory != "" {
+		table.appendRow("the network still runs; delete it with: " + r.FormatDeleteCommand())
 	}
 	return table.String()
 }
+
+func appendReleaseComparison(table *textTable, comparison canary.Comparison) {
+	table.appendRow(shortenName(comparison.Step)+", with 95% intervals", comparison.Baseline, comparison.Candidate, "CHANGE", "LIMIT")
+	for _, metric := range comparison.Metrics {
+		table.appendRow(metric.Name, metric.FormatValue(metric.Baseline), metric.FormatValue(metric.Candidate), metric.FormatChange(), metric.FormatLimit())
+		for _, function := range metric.Functions {
+			table.appendRow("  in "+function.Name, fmt.Sprintf("%.1f %s", function.Baseline, metric.Unit), fmt.Sprintf("%.1f %s", function.Candidate, metric.Unit), metric.FormatIncrease(function), "")
+		}
+	}
+	table.appendRow()
+	for _, omission := range comparison.Omissions[:min(len(comparison.Omissions), maxListedOmissionCount)] {
+		table.appendRow("omitted", "", omission)
+	}
+}
+
+// maxListedOmissionCount bounds the omissions in the text. run.json has all.
+const maxListedOmissionCount = 10
 
 // releaseExercises has the exercises of one release.
 type releaseExercises struct {
@@ -92,6 +124,39 @@ func (e releaseExercises) listNames(isDone bool) string {
 		}
 	}
 	return strings.Join(names, ", ")
+}
+
+// GetOutcome returns the verdict's name, or "interrupted" if that is the only failure.
+func (r *Run) GetOutcome() string {
+	if r.IsOnlyInterrupted() {
+		return "interrupted"
+	}
+	return r.Verdict.String()
+}
+
+// DescribeWorstPhase returns a sentence about WorstPhase.
+func (r *Run) DescribeWorstPhase() string {
+	if r.Total.LatencyMs.Max == nil {
+		return fmt.Sprintf(`The worst phase is "%s": the first transfer that stayed pending was due in it.`, r.WorstPhase)
+	}
+	return fmt.Sprintf(`The worst phase is "%s": the slowest transfer (%s) was due in it.`, r.WorstPhase, MaxLatency.FormatPhase(r.Total))
+}
+
+// FormatDeleteCommand returns the command that deletes the network in KeptDirectory.
+func (r *Run) FormatDeleteCommand() string {
+	return FormatCommand("snownet", "down", "--delete", "--dir", r.KeptDirectory)
+}
+
+var plainWordPattern = regexp.MustCompile(`^[A-Za-z0-9_./=:+-]+$`)
+
+// FormatCommand quotes words for a POSIX shell.
+func FormatCommand(words ...string) string {
+	return strings.Join(collections.Map(words, func(word string) string {
+		if plainWordPattern.MatchString(word) {
+			return word
+		}
+		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	}), " ")
 }
 
 // FormatInterval returns the phase's start and end.

@@ -49,6 +49,7 @@ func buildActionConstructors() map[string]func() Action {
 		"churn":       func() Action { return &ChurnAction{} },
 		"activate":    func() Action { return &ActivateAction{} },
 		"new_machine": func() Action { return &NewMachineAction{} },
+		"compare":     func() Action { return &CompareAction{} },
 		"command":     func() Action { return &CommandAction{} },
 	}
 	for _, fault := range []host.Action{host.Pause, host.Resume, host.Stop, host.Kill, host.Start, host.Wipe, host.Heal} {

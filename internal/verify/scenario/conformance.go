@@ -58,6 +58,8 @@ type conformanceRunner struct {
 	// hasFailed is true once a check has failed. stopTimeline is then called, since the verdict is certain.
 	hasFailed    bool
 	stopTimeline func(cause error)
+	// checkMutex is held by each run of the checks, and shared by the measurements that exclude those.
+	checkMutex sync.RWMutex
 }
 
 // runUntilDone checks nodes until ctx ends. getStatuses returns a recent status of every node.
@@ -94,8 +96,9 @@ func (c *conformanceRunner) runUntilDone(ctx context.Context, network *apply.Exe
 			return cmp.Or(cmp.Compare(getRank(x), getRank(y)), lastChecks[x.Name].time.Compare(lastChecks[y.Name].time),
 				cmp.Compare(y.Detail.StartedAtUnixMs, x.Detail.StartedAtUnixMs))
 		})
-		if getRank(node) < 2 || time.Since(lastEnd) >= conformanceInterval {
+		if (getRank(node) < 2 || time.Since(lastEnd) >= conformanceInterval) && c.checkMutex.TryLock() {
 			c.recordReport(suite.CheckNode(ctx, node), network.ReportProgress)
+			c.checkMutex.Unlock()
 			lastEnd = time.Now()
 			lastChecks[node.Name] = lastCheck{node.Detail.StartedAtUnixMs, lastEnd}
 		}
@@ -103,6 +106,15 @@ func (c *conformanceRunner) runUntilDone(ctx context.Context, network *apply.Exe
 	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conformanceCloseTimeout)
 	defer cancel()
 	_ = suite.Close(closeCtx) // A scenario may end with a stalled network, which is deleted anyway.
+}
+
+// suspendChecks keeps the checks from running until resume is called. They cost a node as much CPU time as a second of load.
+func (c *conformanceRunner) suspendChecks() (resume func()) {
+	if c == nil {
+		return func() {}
+	}
+	c.checkMutex.RLock()
+	return c.checkMutex.RUnlock
 }
 
 func (c *conformanceRunner) recordReport(checked conformance.NodeReport, reportProgress func(string, ...any)) {
@@ -162,7 +174,9 @@ func (c *conformanceRunner) listChecks(releases []string) (checks []report.Check
 		case c.byRelease[name] == nil:
 			check.IsEvidenceMissing, check.Detail = true, fmt.Sprint(cmp.Or[any](c.err, "no node of this release served for long enough"))
 		default:
-			c.byRelease[name].fillCheck(&check)
+			if c.byRelease[name].fillCheck(&check); check.Verdict == finding.Fail {
+				check.Failure = fmt.Sprintf("Release %s does not conform to the API", name)
+			}
 		}
 		checks = append(checks, check)
 	}

@@ -91,15 +91,19 @@ func (r *rehearsal) findExtraStart(nodeEvents events.Timeline, records []logReco
 	return last, startCount-max(0, keyChangeCount-eventCounts[events.Wipe]) > max(1, eventCounts[events.Start])
 }
 
-// findStackDump returns the last record before a stack dump in the rehearsal. No event excuses such
+// findStackDump returns the time and the release of a stack dump in the rehearsal. No event excuses such
 // an exit, not even that of a node which was draining or stopping.
 func (r *rehearsal) findStackDump(records []logRecord) (last logRecord, exists bool) {
 	last.Time = r.startedAt // A long dump fills all the lines that were read.
 	for _, record := range records {
 		if !record.Time.IsZero() {
 			last = logRecord{Time: record.Time, Release: cmp.Or(record.Release, last.Release)}
-		} else if !last.Time.Before(r.startedAt) && host.StackDumpPattern.MatchString(record.line) {
-			return last, true
+		} else if host.StackDumpPattern.MatchString(record.line) {
+			// A file's time is coarse, and may precede the last record's.
+			if record.writtenAt.After(last.Time) || !record.writtenAt.IsZero() && record.writtenAt.Before(r.startedAt) {
+				last.Time = record.writtenAt
+			}
+			return last, !last.Time.Before(r.startedAt)
 		}
 	}
 	return last, false

@@ -156,7 +156,7 @@ func (r *rehearsal) checkRequirements() (checks []report.Check) {
 					missing = append(missing, finding.New(string(required), finding.Fail, finding.Location{Time: r.endedAt}, "no node of release %s was seen to %s", release, strings.ReplaceAll(string(required), "_", " ")))
 				}
 			}
-			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%d of %d exercises", len(r.Requirements[release])-len(missing), len(r.Requirements[release])), missing)
+			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf("Release %s did not do what the scenario requires", release), fmt.Sprintf("%d of %d exercises", len(r.Requirements[release])-len(missing), len(r.Requirements[release])), missing)
 		}
 		checks = append(checks, check)
 	}

@@ -85,7 +85,8 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 	if err != nil {
 		return nil, attachLine(root, "the scenario", err)
 	}
-	if err := d.checkSavedNetwork(); err != nil {
+	d.BackupLocation = cmp.Or(overrides.BackupLocation, d.BackupLocation)
+	if err := cmp.Or(d.checkBackupKeys(), d.checkSavedNetwork()); err != nil {
 		return nil, attachLine(networkNode, "network", err)
 	}
 	if err := d.applyOverrides(); err != nil {
@@ -159,6 +160,12 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 		"sites": decodeInteger(&network.SiteCount, 1), "retention": decodeSize(&network.RetentionBytes),
 		"release": d.decodeReleaseName("release", &network.Release), "generate": decodeInteger(&d.GeneratedTransferCount, 1),
 		"from": decodeAndStore(decodeText, func(path string) { d.SavedDirectory = d.resolvePath(path) }),
+		"backup": decodeAndStore(decodeText, func(location string) {
+			if d.BackupLocation = location; !strings.Contains(location, "://") {
+				d.BackupLocation = d.resolvePath(location)
+			}
+		}),
+		"backup_height": decodeInteger(&d.BackupHeight, 1),
 		"client_accounts": decodeScalar(&network.ClientAccounts, "a range of accounts such as 0-99", func(text string) (accountset.Set, bool) {
 			accounts, err := accountset.Parse(text)
 			return accounts, err == nil
@@ -209,7 +216,7 @@ func (d *fileDecoder) checkSavedNetwork() error {
 	case d.SavedDirectory == "":
 		return nil
 	case d.isOnHosts() || d.overrides.NodeCount != 0:
-		return errors.New("from copies a one-machine network, so --hosts and --nodes do not apply")
+		return errors.New("from copies a one-machine network, so --hosts and --nodes do not apply; save it with 'snownet backup', and use the key backup")
 	case d.GeneratedTransferCount != 0 || !reflect.DeepEqual(d.Network, cluster.UpOptions{Release: d.Network.Release}):
 		return errors.New("the network in from has its own settings; expected no other key than release")
 	}

@@ -144,7 +144,7 @@ func (d *fileDecoder) decodeSiteName(target *string) decoder {
 
 // countCreatedNodes returns an upper bound on the number of nodes that the scenario creates.
 func (d *fileDecoder) countCreatedNodes() int {
-	if d.SavedDirectory != "" {
+	if d.hasExistingGenesis() {
 		return math.MaxInt
 	}
 	nodeCount := d.Network.NodeCount

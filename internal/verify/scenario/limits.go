@@ -1,7 +1,10 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/verify/finding"
@@ -26,17 +29,19 @@ const (
 
 // limitRule describes one key of a mapping of limits.
 type limitRule struct {
-	metric         report.Metric
-	newDecoder     func(bound *float64) decoder
-	isMinimum      bool
-	isLatency      bool
+	metric     report.Metric
+	newDecoder func(bound *float64) decoder
+	isMinimum  bool
+	isLatency  bool
+	// isTail is set for a latency that the few transfers in flight at a fault can decide.
+	isTail         bool
 	isWholeRunOnly bool
 }
 
 var limitRules = map[string]limitRule{
 	"p50":            {metric: report.P50, newDecoder: decodeMilliseconds, isLatency: true},
-	"p99":            {metric: report.P99, newDecoder: decodeMilliseconds, isLatency: true},
-	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds, isLatency: true},
+	"p99":            {metric: report.P99, newDecoder: decodeMilliseconds, isLatency: true, isTail: true},
+	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds, isLatency: true, isTail: true},
 	"conflict_p99":   {metric: report.ConflictP99, newDecoder: decodeMilliseconds, isLatency: true, isWholeRunOnly: true},
 	"min_throughput": {metric: report.Throughput, newDecoder: decodePositiveNumber, isMinimum: true},
 	"cpu":            {metric: report.CPU, newDecoder: decodePositiveNumber},
@@ -90,7 +95,7 @@ func (l Limit) isMetBy(value float64) bool {
 
 // checkLimits returns one check for each limit. A metric without a measurement is unchecked. So is a
 // latency within its limit if the phase includes unloadedSteps, whose effect on it is unknown.
-func checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSteps ...string) (checks []report.Check) {
+func (r *rehearsal) checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSteps ...string) (checks []report.Check) {
 	for _, limit := range limits {
 		metric, check := limitRules[limit.Key].metric, newLimitCheck(limit, phase.Name)
 		value, isMeasured := metric.Measure(phase)
@@ -103,11 +108,40 @@ func checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSt
 		case limit.isMetBy(value):
 			check.Verdict = finding.Pass
 		default:
-			seconds := run.FindFirstSecond(phase, metric, func(value float64) bool { return !limit.isMetBy(value) })
-			check.Verdict, check.Findings = finding.Fail, []finding.Finding{finding.New(limit.Key, finding.Fail, finding.Location{Time: run.ConvertSeconds(seconds)},
-				"%s in %q is %s", metric.Name, phase.Name, metric.FormatValue(value))}
+			check.Verdict, check.Findings = finding.Fail, []finding.Finding{r.newLimitFinding(limit, phase, run, check.Detail)}
+			check.Failure = fmt.Sprintf(`The %s of "%s" is %s %s`, metric.Name, phase.Name, map[bool]string{false: "above", true: "below"}[limitRules[limit.Key].isMinimum], metric.FormatValue(limit.Bound))
 		}
 		checks = append(checks, check)
 	}
 	return checks
+}
+
+// newLimitFinding says when phase first broke limit. For the whole run, it also names the worst phase.
+func (r *rehearsal) newLimitFinding(limit Limit, phase report.Phase, run *report.Run, message string) finding.Finding {
+	rule := limitRules[limit.Key]
+	seconds := run.FindFirstSecond(phase, rule.metric, func(value float64) bool { return !limit.isMetBy(value) })
+	if rule.isTail {
+		seconds = r.findDelayBegin(seconds, min(math.Floor(seconds)+1, phase.EndSeconds))
+	}
+	if phase != run.Total {
+		return finding.New(limit.Key, finding.Fail, finding.Location{Time: run.ConvertSeconds(min(seconds, phase.EndSeconds)), Phase: phase.Name}, "%s", message)
+	}
+	measured := slices.DeleteFunc(slices.Clone(run.Phases), func(phase report.Phase) bool {
+		_, isMeasured := rule.metric.Measure(phase)
+		return !isMeasured
+	})
+	if rule.isTail && run.WorstPhase != "" {
+		message += fmt.Sprintf(`; the worst phase is "%s"`, run.WorstPhase)
+	} else if len(measured) > 1 {
+		worst := slices.MaxFunc(measured, func(x, y report.Phase) int {
+			xValue, _ := rule.metric.Measure(x)
+			yValue, _ := rule.metric.Measure(y)
+			if rule.isMinimum {
+				return cmp.Compare(yValue, xValue)
+			}
+			return cmp.Compare(xValue, yValue)
+		})
+		message += fmt.Sprintf(`; the worst phase is "%s", with %s`, worst.Name, rule.metric.FormatPhase(worst))
+	}
+	return finding.New(limit.Key, finding.Fail, finding.Location{Time: run.ConvertSeconds(seconds)}, "%s", message)
 }

@@ -38,9 +38,12 @@ const (
 
 // startNetwork creates the network with its releases, and returns when its nodes serve.
 func (r *rehearsal) startNetwork(ctx context.Context) error {
+	r.network.ReportProgress("rehearsing %q with seed %d in %s", r.Name, r.Seed, r.network.GetDirectory())
+	if r.BackupLocation != "" {
+		return r.restoreNetwork(ctx)
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the network did not start within %s", startTimeout))
 	defer cancel()
-	r.network.ReportProgress("rehearsing %q with seed %d in %s", r.Name, r.Seed, r.network.GetDirectory())
 	options, err := r.createNetwork(ctx)
 	if err != nil {
 		return err

@@ -117,7 +117,7 @@ func TestOnlyALostQuorumExcusesANodeThatDoesNotServe(t *testing.T) {
 		}
 		r.parameters = new(chain.DefaultParameters())
 		r.monitor.latest.Store(latest)
-		requireVerdict(t, r, expected, "The other nodes serve at the end")
+		requireVerdict(t, r, expected, "serve at the end")
 	}
 }
 

@@ -85,7 +85,6 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 		LatencyMs: r.summary.LatencyMs, ConflictLatencyMs: r.summary.ConflictLatencyMs,
 	}
 	run.Total.SummarizeResources(run.Samples)
-	checks := checkLimits(r.Limits, run.Total, run, r.listUnloadedSteps(phases, summaries)...)
 	for index, phase := range phases {
 		measured := report.Phase{
 			Name: phase.name, Action: phase.actionKey, Detail: phase.detail, LatencyMs: summaries[index].LatencyMs,
@@ -93,10 +92,37 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 			AcceptedPerSecond: float64(summaries[index].AcceptedCount) / max(phase.End-phase.Begin, time.Millisecond).Seconds(),
 		}
 		measured.SummarizeResources(run.Samples)
-		unloadedSteps := r.listUnloadedSteps(phases[index:index+1], summaries[index:index+1])
-		run.Phases, checks = append(run.Phases, measured), append(checks, checkLimits(phase.limits, measured, run, unloadedSteps...)...)
+		run.Phases = append(run.Phases, measured)
+	}
+	if len(phases) > 1 && run.Total.LatencyMs.Count > 0 {
+		run.WorstPhase = run.FindPhase(min(r.findDelayBegin(0, run.Total.EndSeconds), run.Total.EndSeconds-0.001))
+	}
+	checks := r.checkLimits(r.Limits, run.Total, run, r.listUnloadedSteps(phases, summaries)...)
+	for index, phase := range phases {
+		checks = append(checks, r.checkLimits(phase.limits, run.Phases[index], run, r.listUnloadedSteps(phases[index:index+1], summaries[index:index+1])...)...)
 	}
 	return checks, nil
+}
+
+// findDelayBegin returns when the slowest of the transfers that were scheduled from beginSeconds to endSeconds was
+// due. A fault delays the transfers in flight, so their scheduled times precede it, whereas this time follows it.
+func (r *rehearsal) findDelayBegin(beginSeconds, endSeconds float64) float64 {
+	window := replay.Window{Begin: time.Duration(beginSeconds * float64(time.Second)), End: time.Duration(endSeconds * float64(time.Second))}
+	scheduledAt, latency, err := replay.FindSlowestTransfer(r.getResultsPath(), r.timeZero, window)
+	if err != nil { // The check of the load reports it.
+		return beginSeconds
+	}
+	return (scheduledAt + min(latency, r.getUsualLatency(scheduledAt))).Seconds()
+}
+
+// getUsualLatency returns the highest latency of the last second before scheduledAt in which all were under 1 s.
+func (r *rehearsal) getUsualLatency(scheduledAt time.Duration) time.Duration {
+	for _, second := range slices.Backward(cmp.Or(r.summary, &replay.Summary{}).Series) {
+		if second.Second < int64(scheduledAt.Seconds()) && second.LatencyMs.Max != nil && *second.LatencyMs.Max < 1000 {
+			return time.Duration(*second.LatencyMs.Max * float64(time.Millisecond))
+		}
+	}
+	return 0
 }
 
 // listFaultWindows returns, in order, the spans between time zero and end in which a command has a

@@ -70,9 +70,9 @@ func (r *rehearsal) checkRecovery() report.Check {
 	}
 	switch unrecovered = append(unrecovered, r.monitor.listDegradedStartingNodes()...); {
 	case len(violations) > 0:
-		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%s did not serve within %s", inventory.FormatNodeCount(len(violations)), r.getRecoveryTimeout()), violations)
+		return newFindingsCheck(check.Group, check.Name, "A node did not serve at the end", fmt.Sprintf("%s did not serve within %s", inventory.FormatNodeCount(len(violations)), r.getRecoveryTimeout()), violations)
 	case len(unrecovered) == 0:
-		return newFindingsCheck(check.Group, check.Name, fmt.Sprintf("%d nodes serve", servingCount), nil)
+		return newFindingsCheck(check.Group, check.Name, "", fmt.Sprintf("%d nodes serve", servingCount), nil)
 	}
 	check.Detail = "some nodes are still paused, partitioned, slow or stopped"
 	// A correct node stalls without a quorum. Whether one in another state would serve is unknown.

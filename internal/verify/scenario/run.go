@@ -23,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/audit"
 	"rowena.example/snownet/internal/verify/conformance"
+	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
 )
 
@@ -49,6 +50,10 @@ type Options struct {
 	OutputDirectory string
 	// NetworkDirectory must not hold a network. The default is a subdirectory of OutputDirectory.
 	NetworkDirectory string
+	// KeepsFailedNetwork leaves the network running unless the run passes, or is only interrupted.
+	KeepsFailedNetwork bool
+	// CommandWords, followed by the seed, are the command that repeats the run.
+	CommandWords []string
 	// Origin is recorded with the events.
 	Origin events.Origin
 	// ReportProgress receives lines of text, from several goroutines.
@@ -61,6 +66,11 @@ type rehearsal struct {
 	network            *apply.Executor
 	outputDirectory    string
 	startedAt, endedAt time.Time
+	commandWords       []string
+	// keptDirectory is set if the network is left running.
+	keptDirectory string
+	// interruptedAt is when interruptErr arose.
+	interruptedAt time.Time
 	// parameters is nil until the network has been created.
 	parameters *chain.Parameters
 	// conformanceAccounts is empty for a saved network, which lends spare accounts instead.
@@ -79,6 +89,8 @@ type rehearsal struct {
 	events      events.Timeline
 	// conformance is nil if the scenario turns those checks off.
 	conformance *conformanceRunner
+	// comparisons maps the index of each finished compare step to its *canary.Comparison.
+	comparisons sync.Map
 	// slowestRowNote is the cause of the highest latency, if a latency check has a problem.
 	slowestRowNote string
 	// logs has the log of each of loggedNodes, which begins with the most telling.
@@ -104,6 +116,9 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 	if err != nil {
 		return nil, err
 	}
+	if err := checkBackup(ctx, scenario); err != nil {
+		return nil, err
+	}
 	network, err := apply.NewExecutor(directory)
 	if err != nil {
 		return nil, err
@@ -118,12 +133,12 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*report.Run,
 		return nil, err
 	}
 	network.ReportProgress, network.Origin = options.ReportProgress, options.Origin
-	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory, inputHashes: inputHashes, startedAt: time.Now()}
+	r := &rehearsal{Scenario: *scenario, network: network, outputDirectory: options.OutputDirectory, inputHashes: inputHashes, commandWords: options.CommandWords, startedAt: time.Now()}
 	r.Seed, r.deletedLogs = cmp.Or(r.Seed, 1+rand.Uint64N(maxDrawnSeed)), map[string][]logRecord{}
 	if network.Origin.Seed = &r.Seed; !r.SkipsConformance {
 		r.conformance = &conformanceRunner{}
 	}
-	r.useNetwork(ctx, isNewDirectory)
+	r.useNetwork(ctx, isNewDirectory, options.KeepsFailedNetwork)
 	run := r.buildRun()
 	return run, errors.Join(r.saveLogs(run), run.WriteFiles(options.OutputDirectory))
 }
@@ -134,7 +149,7 @@ func checkTrace(ctx context.Context, scenario *Scenario, reportProgress func(str
 	if path == "" {
 		return map[string]string{}, nil
 	}
-	if scenario.SavedDirectory != "" {
+	if scenario.hasExistingGenesis() {
 		accountCount = math.MaxUint32 // The replay checks the trace against the saved accounts.
 	}
 	if _, err := trace.Open(ctx, path, accountCount, reportProgress); err != nil {
@@ -145,14 +160,27 @@ func checkTrace(ctx context.Context, scenario *Scenario, reportProgress func(str
 }
 
 // useNetwork covers the network's whole life.
-func (r *rehearsal) useNetwork(ctx context.Context, isNewDirectory bool) {
-	defer func() { r.cleanupErr = r.deleteNetwork(context.WithoutCancel(ctx), isNewDirectory) }()
+func (r *rehearsal) useNetwork(ctx context.Context, isNewDirectory, keepsFailedNetwork bool) {
+	defer func() {
+		if r.keptDirectory == "" {
+			r.cleanupErr = r.deleteNetwork(context.WithoutCancel(ctx), isNewDirectory)
+		}
+	}()
+	interruptTimes := make(chan time.Time, 1)
+	defer context.AfterFunc(ctx, func() { interruptTimes <- time.Now() })()
 	if r.startErr = r.startNetwork(ctx); r.startErr == nil {
 		r.runAudited(ctx)
 	}
-	r.interruptErr, r.endedAt = context.Cause(ctx), time.Now()
+	if r.interruptErr, r.endedAt = context.Cause(ctx), time.Now(); r.interruptErr != nil {
+		r.interruptedAt = <-interruptTimes
+	}
 	r.explainSlowestRow(ctx)
 	r.readLogs(context.WithoutCancel(ctx))
+	if keepsFailedNetwork && r.parameters != nil {
+		if run := r.buildRun(); run.Verdict != finding.Pass && !run.IsOnlyInterrupted() {
+			r.keptDirectory = r.network.GetDirectory()
+		}
+	}
 }
 
 // runAudited runs the load and the timeline while an audit follows the network.

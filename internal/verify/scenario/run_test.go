@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/google/pprof/profile"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +24,9 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host/hosttest"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/profiling"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/verify/finding"
@@ -102,13 +105,13 @@ func (t *rehearsalTest) runScenario(ctx context.Context, path string, flags ...s
 }
 
 // expectProblems requires that exactly the checks with the given names fail or lack evidence. It
-// ignores P3's and the examples' latency limits, which depend on the machine's speed.
+// ignores P3's and the examples' latency limits, and the comparisons of releases, which depend on the machine's speed.
 func (t *rehearsalTest) expectProblems(run *report.Run, expected ...string) {
 	t.Helper()
 	var names []string
 	for _, check := range run.ListProblems() {
 		isLate := !slices.ContainsFunc(check.Findings, func(found finding.Finding) bool { return !strings.Contains(found.Check, "latency") })
-		isTimed := strings.HasPrefix(check.Name, "P3") && isLate || check.Group == report.LimitGroup && strings.HasSuffix(check.Name, " ms")
+		isTimed := strings.HasPrefix(check.Name, "P3") && isLate || check.Group == report.LimitGroup && strings.HasSuffix(check.Name, " ms") || check.Group == report.ComparisonGroup
 		if !isTimed || slices.Contains(expected, check.Name) {
 			names = append(names, check.Name)
 		}
@@ -167,6 +170,7 @@ func TestExamples(t *testing.T) {
 		"paused-20-percent.yaml": {"5", "0.15", []string{"pause", "resume"}},
 		"site-partition.yaml":    {"3", "0.3", []string{"partition", "heal"}},
 		"power-loss.yaml":        {"3", "0.2", []string{"kill", "start"}},
+		"canary.yaml":            {"5", "0.1", []string{"stop", "start"}},
 		"all-day-churn.yaml":     {"5", "0.08", []string{"start"}},
 	}
 	paths, err := filepath.Glob("../../../examples/scenarios/*")
@@ -183,6 +187,13 @@ func TestExamples(t *testing.T) {
 			run := test.runScenario(t.Context(), path, "--rate=100", "--seed=1", "--nodes", example.nodeCount, "--time-scale", example.timeScale)
 			test.expectProblems(run)
 			test.expectEvents(run, example.expectedEvents...)
+			for _, comparison := range run.ReleaseComparisons {
+				require.Equal(t, 5, comparison.NodeCount, comparison.Omissions)
+				require.Len(t, comparison.Profiles, 4)
+				for _, metric := range comparison.Metrics {
+					require.NotNil(t, metric.Change, metric.Name)
+				}
+			}
 			if run.Verdict == finding.Pass {
 				require.NotContains(t, run.Format(), "The slowest transfer")
 			}
@@ -372,4 +383,46 @@ func TestMembershipStepsOnHosts(t *testing.T) {
 	if _, err := apply.OpenExecutor(directory); !errors.Is(err, spec.ErrNoNetwork) {
 		t.Errorf("opening the network gave %v, expected it to be deleted", err)
 	}
+}
+
+func (t *rehearsalTest) runCommand(directory, line string) (stdout string) {
+	t.Helper()
+	var output, stderr bytes.Buffer
+	require.Zero(t, cli.Execute(context.Background(), append(strings.Fields(line), "--dir", directory), nil, &output, &stderr), &stderr)
+	return output.String()
+}
+
+// The run fails on purpose, so that the other commands can use its network.
+func TestBackupOnOtherHostsAndKeptNetwork(t *testing.T) {
+	test := newRehearsalTest(t)
+	original, location, directory := t.TempDir(), t.TempDir(), t.TempDir()
+	t.Cleanup(func() { test.runCommand(original, "down --delete") })
+	for _, line := range []string{"up --nodes 1 --accounts 1000 --client-accounts 1-2 --depth 4", "transfer --from 1 --to 2 --amount 5", "backup " + location, "down"} {
+		test.runCommand(original, line)
+	}
+	test.runCommand(directory, "init")
+	credentialPath := filepath.Join(directory, spec.CredentialFileName)
+	hostsPath := test.writeFile(test.startAgent(credentialPath, "east", "19600-19699") + "\n" + test.startAgent(credentialPath, "west", "19700-19799"))
+	path := test.writeFile("network: {backup: '" + location + "'}\nload: {rate: 50}\nlimits: {memory: 1KiB}\ntimeline: [{wait: 2s}]")
+	t.Cleanup(func() { test.runCommand(directory, "down --delete") })
+
+	run := test.runScenario(t.Context(), path, "--dir", directory, "--hosts", hostsPath, "--nodes=3", "--keep-on-failure")
+	test.expectProblems(run, "whole run: memory at most 1.0 KiB")
+	require.Equal(t, []any{3, 1000, directory}, []any{run.Setup.NodeCount, run.Setup.AccountCount, run.KeptDirectory})
+	require.Contains(t, run.RepeatCommand, fmt.Sprintf(" run %s --hosts %s --nodes 3 --dir %s --seed %d", path, hostsPath, directory, run.Setup.Seed))
+	require.Contains(t, test.runCommand(directory, "balance 2"), "1000000005")
+
+	var profiles struct{ Files []profiling.File }
+	require.NoError(t, json.Unmarshal([]byte(test.runCommand(directory, "profile --all --cpu 1s --heap --json --output "+t.TempDir())), &profiles))
+	require.Len(t, profiles.Files, 2*(3+1))
+	data, err := os.ReadFile(profiles.Files[len(profiles.Files)-1].Path)
+	require.NoError(t, err)
+	heap, err := profile.ParseData(data)
+	require.NoError(t, err)
+	require.NotEmpty(t, heap.Sample)
+
+	var logs struct{ Lines []observe.LogLine }
+	require.NoError(t, json.Unmarshal([]byte(test.runCommand(directory, "logs --all --merge --since 1h --json")), &logs))
+	require.True(t, slices.IsSortedFunc(logs.Lines, func(x, y observe.LogLine) int { return x.Time.Compare(y.Time) }))
+	require.Greater(t, len(slices.CompactFunc(logs.Lines, func(x, y observe.LogLine) bool { return x.Node == y.Node })), 3)
 }

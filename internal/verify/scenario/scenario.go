@@ -34,6 +34,9 @@ type Scenario struct {
 	// The chain begins with GeneratedTransferCount transfers, or is a copy of the stopped network in SavedDirectory.
 	GeneratedTransferCount int
 	SavedDirectory         string
+	// BackupLocation, if set, holds the backup that the network continues: that of BackupHeight, or else the highest.
+	BackupLocation string
+	BackupHeight   uint64
 	// Releases maps a release's name to its binary. It always has host.DefaultRelease.
 	Releases map[string]string
 	// Load.Duration is the minimum length of a generated load, which lasts until the timeline ends.
@@ -45,6 +48,9 @@ type Scenario struct {
 	SkipsConformance bool
 }
 
+// hasExistingGenesis reports whether the accounts and the nodes' names are unknown until the network exists.
+func (s *Scenario) hasExistingGenesis() bool { return s.SavedDirectory != "" || s.BackupLocation != "" }
+
 // Overrides adapt a scenario file to one run. A zero field changes nothing.
 type Overrides struct {
 	NodeCount int
@@ -54,6 +60,8 @@ type Overrides struct {
 	TimeScale float64
 	// Releases adds to the file's releases, or replaces them.
 	Releases map[string]string
+	// BackupLocation replaces the file's.
+	BackupLocation string
 	// HostAddresses moves the network to agents. Emulated round trips then do not apply.
 	HostAddresses []string
 }

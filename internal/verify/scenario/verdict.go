@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -22,6 +23,9 @@ import (
 
 // maxFindingCount bounds the findings of a check. Its detail counts all.
 const maxFindingCount = 20
+
+// latencyLimitCheck is the finding.Finding.Check of a transfer that violates P3.
+const latencyLimitCheck = "latency_limit"
 
 const pageCacheNote = "A kill is a SIGKILL. The kernel keeps its page cache, so writes that were never synced survive. " +
 	"This run tests recovery from crashes, and not the loss of unsynced writes in a real power cut."
@@ -34,16 +38,21 @@ func (r *rehearsal) buildRun() *report.Run {
 	run := &report.Run{
 		Version: report.FormatVersion, Name: r.Name, Description: r.Description, StartedAt: r.startedAt.UTC().Truncate(time.Second),
 		TimeZero: r.timeZero.UTC().Truncate(time.Millisecond), Setup: r.describeSetup(), Replay: r.summary, Audit: r.auditReport,
-		Total: report.Phase{Name: wholeRunName}, IsInterrupted: r.interruptErr != nil,
+		Total: report.Phase{Name: wholeRunName}, IsInterrupted: r.interruptErr != nil, ReleaseComparisons: r.listComparisons(),
 	}
 	if r.summary != nil {
 		run.Samples, run.Events, run.Exercises, run.Notes = r.monitor.samples, r.listReportEvents(), r.listExercises(), slices.Clone(r.summary.Warnings)
 	}
 	run.Checks = r.listChecks(run)
-	if r.startErr == nil {
-		removeAdvice(run.Checks)
+	if run.KeptDirectory = r.keptDirectory; r.keptDirectory == "" {
+		if r.startErr == nil {
+			removeAdvice(run.Checks)
+		}
+		run.Checks = append(run.Checks, r.newErrorCheck("The network is deleted", "The network could not be deleted", "no process or file is left", r.cleanupErr))
 	}
-	run.Checks = append(run.Checks, r.newErrorCheck("The network is deleted", "no process or file is left", r.cleanupErr))
+	if len(r.commandWords) > 0 {
+		run.RepeatCommand = report.FormatCommand(append(slices.Clone(r.commandWords), "--seed", fmt.Sprint(r.Seed))...)
+	}
 	if slices.ContainsFunc(r.Timeline, func(step Step) bool { return step.Key == string(events.Kill) }) {
 		run.Notes = append(run.Notes, pageCacheNote)
 	}
@@ -56,9 +65,13 @@ func (r *rehearsal) buildRun() *report.Run {
 
 // listChecks fills in run's phases, and returns every check but that of the cleanup.
 func (r *rehearsal) listChecks(run *report.Run) []report.Check {
-	runChecks := []report.Check{r.newErrorCheck("The network starts", fmt.Sprintf("%d validators", r.Network.NodeCount), r.startErr)}
+	runChecks := []report.Check{r.newErrorCheck("The network starts", "The network did not start", fmt.Sprintf("%d validators", r.Network.NodeCount), r.startErr)}
 	if r.interruptErr != nil {
-		runChecks = append(runChecks, r.newErrorCheck("The rehearsal runs to its end", "", fmt.Errorf("interrupted: %w", r.interruptErr)))
+		interrupt := finding.New(report.InterruptCheck, finding.Fail, finding.Location{Time: r.interruptedAt}, "%v", r.interruptErr)
+		if r.startErr != nil { // The interrupt has ended the start.
+			runChecks[0] = report.Check{Group: report.RunGroup, Name: runChecks[0].Name, Detail: r.startErr.Error()}
+		}
+		runChecks = append(runChecks, newFindingsCheck(report.RunGroup, "The rehearsal runs to its end", "The rehearsal was interrupted", "", []finding.Finding{interrupt}))
 	}
 	var measureErr error
 	var releaseChecks []report.Check
@@ -75,7 +88,7 @@ func (r *rehearsal) listChecks(run *report.Run) []report.Check {
 	if r.startErr == nil {
 		runChecks = append(runChecks, r.checkLoad(run, measureErr))
 	}
-	return slices.Concat(r.checkPromises(), releaseChecks, r.checkRequirements(), limitChecks, r.checkSteps(), runChecks)
+	return slices.Concat(r.checkPromises(), releaseChecks, r.checkRequirements(), r.checkComparisons(), limitChecks, r.checkSteps(), runChecks)
 }
 
 // removeAdvice drops the commands that messages suggest, because their network has been deleted.
@@ -101,21 +114,21 @@ func (r *rehearsal) listReportEvents() (listed []report.Event) {
 	return listed
 }
 
-// newFindingsCheck returns a check that fails if there are violations, and otherwise passes.
-func newFindingsCheck(group report.Group, name, detail string, violations []finding.Finding) report.Check {
+// newFindingsCheck returns a check that fails if there are violations, and otherwise passes. failure is its report.Check.Failure.
+func newFindingsCheck(group report.Group, name, failure, detail string, violations []finding.Finding) report.Check {
 	if len(violations) == 0 {
 		return report.Check{Group: group, Name: name, Verdict: finding.Pass, Detail: detail}
 	}
 	slices.SortStableFunc(violations, func(x, y finding.Finding) int { return x.Time.Compare(y.Time) })
-	return report.Check{Group: group, Name: name, Verdict: finding.Fail, Detail: detail, Findings: violations[:min(len(violations), maxFindingCount)]}
+	return report.Check{Group: group, Name: name, Failure: failure, Verdict: finding.Fail, Detail: detail, Findings: violations[:min(len(violations), maxFindingCount)]}
 }
 
 // newErrorCheck returns a check of the run that fails with err, or passes with detail if err is nil.
-func (r *rehearsal) newErrorCheck(name, detail string, err error) report.Check {
+func (r *rehearsal) newErrorCheck(name, failure, detail string, err error) report.Check {
 	if err == nil {
-		return newFindingsCheck(report.RunGroup, name, detail, nil)
+		return newFindingsCheck(report.RunGroup, name, failure, detail, nil)
 	}
-	return newFindingsCheck(report.RunGroup, name, "failed", []finding.Finding{finding.New("run", finding.Fail, finding.Location{Time: r.endedAt}, "%v", err)})
+	return newFindingsCheck(report.RunGroup, name, failure, "", []finding.Finding{finding.New("run", finding.Fail, finding.Location{Time: r.endedAt}, "%v", err)})
 }
 
 func (r *rehearsal) checkPromises() (checks []report.Check) {
@@ -131,6 +144,11 @@ func (r *rehearsal) checkPromises() (checks []report.Check) {
 			Group: report.PromiseGroup, Name: promise.ID + " " + promise.Title, Verdict: promise.Verdict, Detail: promise.Detail,
 			Findings: slices.Clone(promise.Findings), IsEvidenceMissing: len(promise.MissingEvidence) > 0,
 		}
+		for index, found := range check.Findings {
+			if found.Check == latencyLimitCheck && r.summary != nil && found.Time.After(r.timeZero) { // The audit gives the time of sending.
+				check.Findings[index].Time = found.Time.Add(r.getUsualLatency(found.Time.Sub(r.timeZero)))
+			}
+		}
 		if promise.ViolationCount > 0 {
 			check.Detail = english.Plural(promise.ViolationCount, "violation", "") + "; " + promise.Detail
 		}
@@ -140,19 +158,24 @@ func (r *rehearsal) checkPromises() (checks []report.Check) {
 }
 
 func (r *rehearsal) checkLoad(run *report.Run, measureErr error) report.Check {
-	const name = "Every transfer gets a correct final answer"
-	if r.summary == nil {
-		return r.newErrorCheck(name, "", cmp.Or(r.loadErr, errors.New("the load gave no summary")))
+	const name, failure = "Every transfer gets a correct final answer", "A transfer got a wrong answer, or none"
+	if r.summary == nil && r.interruptErr != nil {
+		return report.Check{Group: report.RunGroup, Name: name, Detail: "skipped"}
+	} else if r.summary == nil {
+		return r.newErrorCheck(name, "The load failed", "", cmp.Or(r.loadErr, errors.New("the load gave no summary")))
 	}
 	summary := *r.summary
 	summary.Interruption = "" // It has a check of its own, or is in loadErr.
-	check := r.newErrorCheck(name, "", errors.Join(r.loadErr, measureErr, summary.Check()))
-	check.Detail = fmt.Sprintf("%d transfers: %d accepted, %d rejected, %d pending", summary.Submitted, summary.Accepted, summary.Rejected, summary.Pending)
-	for _, second := range summary.Series {
-		if second.Pending > 0 && check.Verdict == finding.Fail {
-			check.Findings[0].Time = run.ConvertSeconds(float64(second.Second))
-			break
-		}
+	if r.interruptErr != nil {
+		summary.Pending = 0 // The load did not wait for its last answers.
+	}
+	check := r.newErrorCheck(name, failure, "", errors.Join(r.loadErr, measureErr, summary.Check()))
+	check.Detail = fmt.Sprintf("%d transfers: %d accepted, %d rejected, %d pending", summary.Submitted, summary.Accepted, summary.Rejected, r.summary.Pending)
+	if check.Verdict == finding.Pass && r.summary.Pending > 0 {
+		check.Verdict, check.IsEvidenceMissing = finding.Unchecked, true
+	} else if index := slices.IndexFunc(summary.Series, func(second replay.Second) bool { return second.Pending > 0 }); index >= 0 && summary.Pending > 0 {
+		second := float64(summary.Series[index].Second)
+		check.Findings[0].Time = run.ConvertSeconds(r.findDelayBegin(second, second+1))
 	}
 	return check
 }
@@ -190,11 +213,11 @@ func (r *rehearsal) checkNodes() []report.Check {
 	newNodeCheck := func(name, failure string, violations []finding.Finding) report.Check {
 		detail := fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples))
 		if len(violations) > 0 {
-			detail = inventory.FormatNodeCount(len(violations)) + " " + failure
+			detail = inventory.FormatNodeCount(len(violations))
 		}
-		return newFindingsCheck(report.RunGroup, name, detail, violations)
+		return newFindingsCheck(report.RunGroup, name, failure, detail, violations)
 	}
-	logCheck := newNodeCheck("No node logs an error", "logged an error", r.findLoggedErrors())
+	logCheck := newNodeCheck("No node logs an error", "A node logged an error", r.findLoggedErrors())
 	if logCheck.Verdict == finding.Pass {
 		logCheck.Detail = "the logs of " + inventory.FormatNodeCount(len(r.logs))
 	}
@@ -202,11 +225,11 @@ func (r *rehearsal) checkNodes() []report.Check {
 		logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true
 	}
 	checks := []report.Check{
-		newNodeCheck("No node diverges", "diverged", slices.Collect(maps.Values(r.monitor.divergences))),
-		newNodeCheck("No node crashes by itself", "crashed", r.findCrashes()),
-		newNodeCheck("No intact node loses its key or its membership", "did", append(r.findEarlyEvictions(),
+		newNodeCheck("No node diverges", "A node diverged", slices.Collect(maps.Values(r.monitor.divergences))),
+		newNodeCheck("No node crashes by itself", "A node crashed", r.findCrashes()),
+		newNodeCheck("No intact node loses its key or its membership", "An intact node lost its key or its membership", append(r.findEarlyEvictions(),
 			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
-		newNodeCheck("Every disk keeps what it should", "did not", slices.AppendSeq(r.findLostHeights(), maps.Values(r.monitor.storageViolations))),
+		newNodeCheck("Every disk keeps what it should", "A disk does not keep what it should", slices.AppendSeq(r.findLostHeights(), maps.Values(r.monitor.storageViolations))),
 		logCheck,
 	}
 	return append(checks, r.checkRecovery())
@@ -223,11 +246,11 @@ func (r *rehearsal) checkSteps() (checks []report.Check) {
 		case result.isCanceled:
 			check.Detail = fmt.Sprintf("canceled: %v", result.err)
 		case result.err != nil:
-			location := finding.Location{Time: r.timeZero.Add(result.window.End), Node: nodeNamePattern.FindString(result.err.Error())}
+			location := finding.Location{Time: r.timeZero.Add(result.window.End), Phase: step.Name, Node: nodeNamePattern.FindString(result.err.Error())}
 			if path := getStepLogPath(step); statefile.Exists(filepath.Join(r.outputDirectory, path)) {
 				location.Log = path
 			}
-			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf("line %d", step.Line), []finding.Finding{finding.New(step.Key, finding.Fail, location, "%v", result.err)})
+			check = newFindingsCheck(check.Group, check.Name, fmt.Sprintf(`The step "%s" failed`, step.Name), fmt.Sprintf("line %d", step.Line), []finding.Finding{finding.New(step.Key, finding.Fail, location, "%v", result.err)})
 		case isWait:
 			continue
 		default:

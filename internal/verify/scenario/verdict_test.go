@@ -34,7 +34,7 @@ func TestCheckLimits(t *testing.T) {
 		{"max", 1e9}:    finding.Fail, // The slowest transfer is pending.
 		{"memory", 1e9}: finding.Unchecked,
 	} {
-		if verdict := report.CombineVerdicts(checkLimits([]Limit{limit}, phase, &report.Run{})); verdict != expected {
+		if verdict := report.CombineVerdicts(new(rehearsal).checkLimits([]Limit{limit}, phase, &report.Run{})); verdict != expected {
 			t.Errorf("limit %v: verdict %s, expected %s", limit, verdict, expected)
 		}
 	}
@@ -227,7 +227,7 @@ func TestFailedReportSaysWhenWhyAndWhere(t *testing.T) {
 	run := r.buildRun()
 	require.NoError(t, errors.Join(r.saveLogs(run), run.WriteFiles(r.outputDirectory)))
 	text := run.Format()
-	require.Contains(t, text, `fail "step": at 10.0 s, in "step", drain: n0 is stalled (see logs/n0.log)`)
+	require.Contains(t, text, `The step "step" failed: at 10.0 s, in "step": n0 is stalled (see logs/n0.log)`)
 	require.NotContains(t, text, "snownet")
 	for _, name := range []string{"later wait", "later wait: p99 at most 1 ms"} {
 		require.True(t, slices.ContainsFunc(run.Checks, func(check report.Check) bool { return check.Name == name && check.Detail == "skipped" }), text)

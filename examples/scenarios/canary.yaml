@@ -1,0 +1,27 @@
+# To compare a candidate with this binary:
+#   snownet run canary.yaml --release candidate=./snownet-v2
+name: Canary
+description: >-
+  Half of the validators run the candidate, and then the other half. It may take at most 5% more CPU than the baseline,
+  and its live heap may grow by at most 24 more bytes a transfer.
+
+network:
+  nodes: 10
+  site_rtt: [30ms, 50ms, 70ms]
+
+releases:
+  candidate: self # the running binary
+
+load:
+  rate: 3000
+
+timeline:
+  # A candidate that pays wrongly ends the run here, while the others still have a quorum.
+  - {name: first validator, restart: {count: 1, to_release: candidate}, timeout: 60s}
+  - name: side by side
+    compare:
+      baseline: default
+      candidate: candidate
+      max_increase: {cpu: 5%, heap_growth: 24B}
+    for: 40s
+    timeout: 2m
