@@ -41,7 +41,7 @@ type ArchiveChange struct {
 	Heights       HeightRange `json:"heights,omitzero" required:"false" doc:"The heights to discard, or those at which the node adopts its withheld blocks."`
 	Epoch         uint32      `json:"epoch"`
 	RequestHeight uint64      `json:"request_height" doc:"The height of the archive set on which the operator decided. A later removal voids the request."`
-	Token         string      `json:"token" maxLength:"64" doc:"Derived from the network's credential and the other fields."`
+	Token         string      `json:"token" maxLength:"2048" doc:"An operator's signature of the other fields."`
 }
 
 // FormatSignedText returns the text that Token authenticates.

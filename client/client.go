@@ -39,9 +39,11 @@ type Client struct {
 
 // directHTTPClient is the default of Client and Pool. It ignores HTTP_PROXY: nodes are on a private
 // network, and a forward proxy buffers streams.
-var directHTTPClient = httpclient.New(&http.Transport{
-	DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
-})
+var directHTTPClient = httpclient.New(newDirectTransport())
+
+func newDirectTransport() *http.Transport {
+	return &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}
+}
 
 // New returns a Client for the node at baseURL, such as "http://127.0.0.1:7001". It uses no proxy;
 // WithHTTPClient can supply one.

@@ -10,6 +10,7 @@ import (
 const (
 	CodeMalformed        = "malformed"          // 400
 	CodeOverflow         = "overflow"           // 400
+	CodeUnauthorized     = "unauthorized"       // 401
 	CodeForbidden        = "forbidden"          // 403
 	CodeNotFound         = "not_found"          // 404
 	CodeMethodNotAllowed = "method_not_allowed" // 405

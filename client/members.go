@@ -27,7 +27,7 @@ type Member struct {
 
 // DrainRequest authorizes one validator to leave the roster.
 type DrainRequest struct {
-	Token string `json:"token" maxLength:"64" doc:"Derived from the network's credential and the node's validator_id."`
+	Token string `json:"token" maxLength:"2048" doc:"An operator's signature of the node's validator_id."`
 }
 
 // GetRoster returns every member of the roster, with the addresses that the node knows.

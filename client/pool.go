@@ -71,7 +71,7 @@ type Answer struct {
 	FirstNode  string
 	LastSentAt time.Time
 	// Err is an *Error if more than half of the Pool's nodes have called the transfer invalid, and every
-	// send was refused. Otherwise it matches ErrPoolClosed, ErrOutcomeUnknown or ErrChainReplaced, and the transfer may still take effect.
+	// send was refused. Otherwise it matches ErrPoolClosed, ErrOutcomeUnknown, ErrAccessDenied or ErrChainReplaced, and the transfer may still take effect.
 	Err error
 }
 
@@ -95,7 +95,7 @@ type PoolStats struct {
 // A transfer without an answer after its timeout is sent through another node, and the first final
 // answer counts. The timeout is twice the recent median latency, and doubles from the second resend on.
 // It ends early if the node goes silent or reports that it is not serving. Resends have a budget, so a
-// slow network does not get more work. The Pool never gives up: only Close and ErrChainReplaced end the wait.
+// slow network does not get more work. The Pool never gives up: only Close, ErrChainReplaced and ErrAccessDenied end the wait.
 //
 // Its clock is the time since its creation. dispatch.go chooses a node for each transfer,
 // timeouts.go decides the resends, and endpoints.go follows the network's membership.
@@ -189,7 +189,7 @@ func (p *Pool) runSteps() {
 		p.mutex.Lock()
 		p.takeSubmissions()
 		runCallbacks := func() {}
-		if err := p.checkChain(); err != nil {
+		if err := cmp.Or(p.checkChain(), p.checkAccess()); err != nil {
 			runCallbacks = p.endOutstanding(err)
 		}
 		p.step(p.getTime())

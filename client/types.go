@@ -193,6 +193,7 @@ type Status struct {
 	ClockSkewMs      int64    `json:"clock_skew_ms"`
 	Warnings         []string `json:"warnings,omitempty"`
 
+	CredentialVersion   uint64            `json:"credential_version,omitempty" doc:"Version of the credentials and revocations that the node has."`
 	PID                 int               `json:"pid" doc:"ID of the node's process on its host."`
 	StartedAtUnixMs     int64             `json:"started_at_unix_ms"`
 	FirstServedAtUnixMs int64             `json:"first_served_at_unix_ms" doc:"When this process began to serve reads, or 0 until then."`

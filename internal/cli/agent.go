@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/load/replay"
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/backup"
 	"rowena.example/snownet/internal/operator/cluster"
@@ -32,6 +33,9 @@ var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), genera
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask, profiling.Task},
 	[]host.AnyTask{host.MigrateTask, host.ConfigureTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask})
 
+// viewerTasks are those of agentTasks that change nothing, and that a viewer's commands need.
+var viewerTasks = []host.AnyTask{observe.ReadHeadTask, observe.ReadHeaderTask, observe.ReadHistoryHeadTask, host.ListUnrecordedTask}
+
 func newAgentCommand(app *application) *cobra.Command {
 	var options host.Options
 	command := &cobra.Command{
@@ -39,18 +43,19 @@ func newAgentCommand(app *application) *cobra.Command {
 		Short: "Supervise this host's validators for remote operators",
 		Long: `Serves typed calls about this host's validators over mutual TLS, and starts them again after a
 crash or a reboot. It keeps their files in --dir. They keep running when the agent exits. The
-agent runs no command or program that is sent to it.`,
+agent runs no command that is sent to it, and no program unless --release-key verifies it.`,
 		Example: `  snownet agent --dir /var/lib/snownet --credential credential.pem --site frankfurt
   snownet agent --credential credential.pem --site paris --load-only`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	listenAddress := flags.String("listen", "0.0.0.0:"+agent.DefaultPort, "`address` of the agent; the validators listen on the same interface")
-	flags.StringVar(&options.CredentialFile, "credential", "", "`file` from 'snownet init' (default: "+spec.CredentialFileName+" in --dir)")
+	flags.StringVar(&options.CredentialFile, "credential", "", "`file` from 'snownet init' or 'snownet credential issue --role host' (default: "+spec.CredentialFileName+" in --dir)")
 	flags.StringVar(&options.Site, "site", "", "name of this host's site (default: assigned by 'snownet up')")
 	flags.StringVar(&options.AdvertiseHost, "advertise", "", "`host` name or IP address for peers and clients (default: the one in the hosts file)")
 	flags.TextVar(&options.Ports, "ports", host.DefaultAgentPorts, "`range` of the validators' ports, two for each")
 	flags.BoolVar(&options.LoadOnly, "load-only", false, "hold no validators, and only send load for 'snownet replay --from-sites'")
+	releaseKeyPath := flags.String("release-key", "", "public `file` from 'snownet release keygen', which allows 'snownet release push' (default: no push is accepted)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		bindHost, _, err := net.SplitHostPort(*listenAddress)
 		if err != nil {
@@ -62,11 +67,16 @@ agent runs no command or program that is sent to it.`,
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
+		if *releaseKeyPath != "" {
+			if options.ReleaseKey, err = access.ReadPublicReleaseKey(*releaseKeyPath); err != nil {
+				return err
+			}
+		}
 		server, err := agent.NewServer(options, slog.New(slog.NewTextHandler(app.stderr, nil)))
 		if err != nil {
 			return err
 		}
-		server.Tasks = agentTasks
+		server.Tasks, server.ViewerTasks = agentTasks, viewerTasks
 		listener, err := app.environment.Transport.Listen(*listenAddress)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -49,6 +50,8 @@ type application struct {
 
 	parsed        bool // the flags and arguments were accepted
 	printedResult bool
+	// commandName is that of the running command, such as "host list".
+	commandName string
 	// needsUpgradedNetwork makes newNetwork refuse the network of an earlier release.
 	needsUpgradedNetwork bool
 }
@@ -92,6 +95,9 @@ func (a *application) newNetwork() (*apply.Executor, error) {
 		return nil, err
 	}
 	network.ReportProgress, network.Origin = a.reportProgress, a.origin
+	if a.commandName != "" && !slices.Contains(viewerCommands, a.commandName) && network.IsViewer() {
+		return nil, fmt.Errorf("%s has a viewer's credential, which runs only %s", network.GetDirectory(), strings.Join(viewerCommands, ", "))
+	}
 	if a.needsUpgradedNetwork {
 		err = network.CheckUpgraded()
 	}

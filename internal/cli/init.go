@@ -13,8 +13,9 @@ func newInitCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "init",
 		Short: "Write the credentials for hosts and operators",
-		Long: `Writes credential.pem, which every host needs, and operator.json, with which 'snownet attach'
-takes over from another machine. Files that exist are kept. Keep both secret.`,
+		Long: `Writes credential.pem, which every host needs and which controls no host. operator.pem is this
+directory's own credential, and with operator.json 'snownet attach' takes over from another machine.
+Files that exist are kept. Keep all of them secret.`,
 		Example: "  snownet init --dir rehearsal",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {

@@ -16,12 +16,12 @@ import (
 func newReleaseCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release",
-		Short: "Add, list and remove the binaries that nodes can run",
+		Short: "Add, push, list and remove the binaries that nodes can run",
 		Example: `  snownet release add v2 ./snownet-v2
   snownet release list
   snownet restart --all --to-release v2`,
 	}
-	command.AddCommand(newReleaseAddCommand(app), newReleaseListCommand(app), newReleaseRemoveCommand(app))
+	command.AddCommand(newReleaseAddCommand(app), newReleaseKeygenCommand(app), newReleasePushCommand(app), newReleaseListCommand(app), newReleaseRemoveCommand(app))
 	return command
 }
 
@@ -29,8 +29,8 @@ func newReleaseAddCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "add NAME BINARY",
 		Short: "Copy a snownet binary into --dir as a release",
-		Long: `Copies a snownet binary into --dir. Agents accept no programs, so for a network on hosts, run
-this command on each host, with the agent's --dir.`,
+		Long: `Copies a snownet binary into --dir. For a network on hosts, run this command on each host with
+the agent's --dir, or use 'snownet release push'.`,
 		Example: `  snownet release add v2 ./snownet-v2
   snownet release add v2 ./snownet-v2 --dir /var/lib/snownet`,
 		Args: cobra.ExactArgs(2),

@@ -78,6 +78,7 @@ var commandGroups = []struct {
 		newAgentCommand,
 		newAttachCommand,
 		newHostCommand,
+		newCredentialCommand,
 	}},
 }
 
@@ -177,6 +178,7 @@ func wrapRunFunctions(app *application, command *cobra.Command) {
 		}
 		app.parsed, app.origin = true, buildOrigin(command, app.arguments)
 		app.needsUpgradedNetwork = !slices.Contains(commandsBeforeUpgrade, strings.Fields(command.CommandPath())[1])
+		app.commandName = strings.Join(strings.Fields(command.CommandPath())[1:], " ")
 		return run(command, arguments)
 	}
 	for _, subcommand := range command.Commands() {

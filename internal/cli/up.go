@@ -105,9 +105,13 @@ func addPlacementFlags(command *cobra.Command, options *cluster.UpOptions) (comp
 	retention := flags.String("retention", "", describeFlag("`size` of the history that the other nodes keep", "512MiB"))
 	flags.DurationVar(&options.ReceiveInterval, "receive-interval", 0, describeFlag("read datagrams at most this often; less costs CPU and more costs latency", nodeconfig.DefaultReceiveIntervalMs*time.Millisecond))
 	flags.StringVar(&options.Release, "release", "", describeFlag("release to run; see 'snownet release'", "this binary"))
+	usesAPITLS := flags.Bool("api-tls", false, "make the client API require TLS and a token; also switches a stopped network, and stays with the credentials")
 	hostsPath := flags.String("hosts", "", "`file` with one agent address on each line (default: run on this machine)")
 	flags.Float64Var(&options.MinReady, "min-ready", 0, describeFlag("share of the nodes that must serve", fmt.Sprint(cluster.DefaultMinReady, ", and none may exit")))
 	return func() error {
+		if flags.Changed("api-tls") {
+			options.UsesAPITLS = usesAPITLS
+		}
 		err := refuseZeroFlags(command, "nodes", "sites", "retention", "release", "hosts", "min-ready")
 		if err != nil {
 			return err

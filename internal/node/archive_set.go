@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/hmac"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -94,8 +94,8 @@ func (s *session) removeEarlierInstances() {
 
 // ChangeArchives implements api.Backend.
 func (n *Node) ChangeArchives(request client.ArchiveChange) error {
-	if !hmac.Equal([]byte(request.Token), []byte(n.credential.ComputeArchiveToken(n.config.GenesisHash, request.FormatSignedText()))) {
-		return api.ErrForbidden
+	if err := n.checkOperatorProof(nodeconfig.FormatArchiveText(n.config.GenesisHash, request.FormatSignedText()), request.Token); err != nil {
+		return err
 	}
 	d, err := n.getServingDriver()
 	if err != nil {

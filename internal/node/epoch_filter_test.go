@@ -34,7 +34,7 @@ func checkEpochDenial(t *testing.T, isDeniedByHead bool) {
 	network := startTestNetwork(t, 1)
 	node := network.nodes[0]
 	peer, err := p2p.Listen(p2p.Config{
-		Credential: node.node.credential, GenesisHash: network.genesis.Hash, ListenAddress: "127.0.0.1:0", BootstrapAddresses: []string{node.getPeerAddress()},
+		Credential: node.node.access.getCredential(), GenesisHash: network.genesis.Hash, ListenAddress: "127.0.0.1:0", BootstrapAddresses: []string{node.getPeerAddress()},
 		Self: p2p.Peer{Validator: chain.Validator{ID: 99, Name: "canary", Site: "site0"}},
 	})
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/store"
@@ -90,7 +91,7 @@ func TestUpgradedChainRecordsItsSpansAndAdoptsTheBlocksBelowALostOne(t *testing.
 	require.Error(t, err)
 
 	request := client.ArchiveChange{Kind: client.AdoptHistory, Heights: withheld}
-	request.Token = archive.node.credential.ComputeArchiveToken(network.genesis.Hash, request.FormatSignedText())
+	request.Token = network.owner.Prove(nodeconfig.FormatArchiveText(network.genesis.Hash, request.FormatSignedText()))
 	archive.waitForStatus("it withholds nothing", func(status client.Status) bool {
 		_, _ = archive.api.ChangeArchives(t.Context(), request) // The next call repeats it.
 		return len(status.WithheldRanges) == 0

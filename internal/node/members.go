@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/hmac"
 	"fmt"
 	"net/http"
 	"time"
@@ -11,7 +10,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -61,8 +62,8 @@ func (n *Node) BeginDrain(token string) error {
 	if s == nil {
 		return api.ErrUnavailable
 	}
-	if !hmac.Equal([]byte(token), []byte(n.credential.ComputeDrainToken(s.self.ID.String()))) {
-		return api.ErrForbidden
+	if err := n.checkOperatorProof(nodeconfig.FormatDrainText(s.self.ID.String()), token); err != nil {
+		return err
 	}
 	control := *n.control.Load()
 	control.Drain = true
@@ -81,7 +82,8 @@ func (n *Node) BeginDrain(token string) error {
 // exactly one exits, whatever their clocks.
 func (s *session) watchNamesakes(ctx context.Context) error {
 	// The transport uses no proxy, and keeps no connection.
-	httpClient := &http.Client{Transport: &http.Transport{DialContext: s.node.transport.DialContext, DisableKeepAlives: true}, Timeout: namesakeProbeTimeout}
+	httpClient := credential.Connector{Dialer: s.node.transport, Source: s.node.access.source}.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
+	httpClient.Timeout = namesakeProbeTimeout
 	for s.network.Sleep(ctx, namesakeInterval) {
 		namesake, found := s.network.TakeNamesake()
 		if !found {

@@ -17,9 +17,9 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/httpclient"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/transport"
@@ -39,6 +39,7 @@ const (
 
 // testNetwork is a set of nodes in this process, on loopback sockets and temporary directories.
 type testNetwork struct {
+	owner     *credential.Credential
 	t         *testing.T
 	directory string
 	genesis   *chain.Genesis
@@ -81,8 +82,8 @@ func newTestNetworkWithInterval(t *testing.T, validatorCount int, snapshotInterv
 
 func createTestNetwork(t *testing.T, validatorCount int, snapshotInterval uint64, changes ...func(*chain.Parameters)) *testNetwork {
 	network := &testNetwork{t: t, directory: t.TempDir()}
-	credential := p2p.NewCredential()
-	require.NoError(t, credential.Write(filepath.Join(network.directory, "credential.pem")))
+	network.owner = credential.NewOwner()
+	require.NoError(t, network.owner.IssueHost(credential.SharedHostName).Write(vfs.OS{}, filepath.Join(network.directory, "credential.pem")))
 
 	seed := keys.Seed{1}
 	accounts := seed.BuildAccounts(testAccountCount, func(uint32) uint64 { return openingBalance })

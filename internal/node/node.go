@@ -37,7 +37,6 @@ import (
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
@@ -64,11 +63,11 @@ var (
 
 // Node is one validator process.
 type Node struct {
-	config     nodeconfig.Config
-	logger     *slog.Logger
-	metrics    *metricSet
-	startedAt  time.Time
-	credential *p2p.Credential
+	config    nodeconfig.Config
+	logger    *slog.Logger
+	metrics   *metricSet
+	startedAt time.Time
+	access    *accessControl
 	// isAutomaticStart says that config.BootstrapAddresses may be as old as the disk.
 	isAutomaticStart bool
 	control          atomic.Pointer[nodeconfig.Control]
@@ -119,11 +118,11 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	credential, err := p2p.ReadCredential(config.CredentialFile)
+	access, err := newAccessControl(config)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, logger: logger, startedAt: time.Now(), credential: credential, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
+	n := &Node{config: config, logger: logger, startedAt: time.Now(), access: access, lookupBudget: api.NewLookupBudget(runtime.GOMAXPROCS(0))}
 	n.files, n.transport = cmp.Or[vfs.FileSystem](environment.Files, vfs.OS{}), cmp.Or[transport.Host](environment.Transport, transport.OS{})
 	n.bootClock, n.isAutomaticStart = environment.BootClock, environment.IsAutomaticStart
 	if n.readCPUTimes = environment.ReadCPUTimes; n.readCPUTimes == nil {
@@ -138,7 +137,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
 	n.files = vfs.CountWrites(n.files, func(size int) { n.metrics.writtenBytes.Add(float64(size)) })
-	n.server = api.NewServer(api.Config{Name: config.Name, Verify: config.Verify, Backend: n, FindValidatorName: n.findValidatorName, ListBlockTraces: n.listBlockTraces, Metrics: n.metrics.newHandler(), Logger: logger})
+	n.server = api.NewServer(api.Config{Name: config.Name, Verify: config.Verify, Backend: n, Access: access.getAPIAccess(), FindValidatorName: n.findValidatorName, ListBlockTraces: n.listBlockTraces, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{bootClock: n.bootClock, dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	n.health.invalidProposals.load(n.stateFiles, config)
 	return n, n.ReloadControl()
@@ -183,7 +182,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot bind the API port at %s: %w", n.config.APIAddress, err)
 	}
-	n.apiURL = "http://" + n.config.FormatAdvertisedAddress(listener.Addr().String())
+	n.apiURL = n.access.getCredential().GetAPIScheme() + "://" + n.config.FormatAdvertisedAddress(listener.Addr().String())
 	n.stopRequested = ctx.Done()
 	n.health.reportStarting(phaseStarting, "opening the data directory")
 
@@ -192,6 +191,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.server.Serve(workContext, listener) })
 	group.Go(func() error { return n.runValidator(workContext) })
 	group.Go(func() error { return n.enforceShutdownTimeout(workContext) })
+	group.Go(func() error { return n.followCredential(workContext) })
 	group.Go(func() error { return n.serveDiagnostics(workContext) })
 	if n.config.PprofAddress != "" {
 		group.Go(func() error { return servePprof(workContext, n.config.PprofAddress) })

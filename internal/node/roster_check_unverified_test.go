@@ -32,7 +32,7 @@ func TestCopyWaitsForPeersThatItHearsButCannotQuery(t *testing.T) {
 	node := network.nodes[0]
 	// The peer gossips, and serves no summary of its chain.
 	peer, err := p2p.Listen(p2p.Config{
-		Credential: node.node.credential, GenesisHash: network.genesis.Hash, ListenAddress: "127.0.0.1:0",
+		Credential: node.node.access.getCredential(), GenesisHash: network.genesis.Hash, ListenAddress: "127.0.0.1:0",
 		Self: p2p.Peer{Validator: chain.Validator{ID: 99, Name: "outsider", Site: "site0"}},
 	})
 	require.NoError(t, err)

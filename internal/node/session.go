@@ -48,7 +48,7 @@ type session struct {
 func (n *Node) runSession(ctx context.Context) error {
 	self := chain.Validator{ID: n.storage.GetIdentity(), Name: n.config.Name, Site: n.config.Site}
 	network, err := p2p.Listen(p2p.Config{
-		Credential: n.credential, GenesisHash: n.config.GenesisHash,
+		Credential: n.access.getCredential(), GenesisHash: n.config.GenesisHash,
 		Self: p2p.Peer{
 			Validator: self, Address: n.config.FormatAdvertisedAddress(n.config.PeerAddress),
 			APIURL: n.apiURL, Archive: n.isArchive(), Release: n.config.Release, Profile: n.getProfile(),

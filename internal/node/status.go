@@ -35,7 +35,7 @@ func (n *Node) GetStatus() client.Status {
 		Proposer: report.engine.Proposer, Backup: report.engine.Backup, Collectors: report.engine.Collectors,
 		HistoryFromHeight: report.head.Height + 1, Bottleneck: report.engine.Bottleneck,
 		PendingTransfers: report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
-		PID: n.pid, StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
+		PID: n.pid, CredentialVersion: n.getCredentialVersion(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}

@@ -100,7 +100,7 @@ type HostDelay struct {
 
 // ExplainHeights asks every running node for its traces of the heights first to last, at most client.MaxTracedHeights.
 func (e *Explainer) ExplainHeights(ctx context.Context, first, last uint64) (*BlockReport, error) {
-	httpClient := inventory.NewHTTPClient(e.dialer, 0)
+	httpClient := inventory.NewHTTPClient(e.connector, 0)
 	defer httpClient.CloseIdleConnections()
 	answers := make([]*client.BlockTraces, len(e.nodes))
 	var calls errgroup.Group

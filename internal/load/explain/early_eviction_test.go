@@ -15,7 +15,6 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
-	"rowena.example/snownet/internal/platform/transport"
 )
 
 var pendingRow = results.Row{Status: results.Pending, SentUnixMilli: 100_000}
@@ -28,7 +27,6 @@ func explainPendingTransfer(servingCount, rosterSize int, faults ...events.Event
 func newExplainerAfterKill(servingCount, rosterSize int, faults ...events.Event) *Explainer {
 	names := []string{"n0", "n1", "n2", "n3", "n4"}
 	explainer := &Explainer{
-		dialer:   transport.OS{},
 		ledger:   &ledgerclient.Client{Genesis: &chain.Genesis{Parameters: chain.DefaultParameters()}},
 		timeline: append(events.Timeline{newEvent(1, events.Create, names...), newEvent(2, events.Ready, names...), newEvent(90_000, events.Kill, "n4")}, faults...),
 

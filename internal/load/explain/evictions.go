@@ -47,7 +47,7 @@ func (e *Explainer) loadEvictions(ctx context.Context, span interval) error {
 func (e *Explainer) readEvictions(ctx context.Context, node inventory.NodeStatus, span interval) error {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	httpClient := inventory.NewHTTPClient(e.dialer, 1)
+	httpClient := inventory.NewHTTPClient(e.connector, 1)
 	defer httpClient.CloseIdleConnections()
 	source, lastHeight := client.New(node.APIURL).WithHTTPClient(httpClient).WithoutChainChecks(), node.Detail.AcceptedHeight
 	firstHeight, err := findHeightAt(ctx, source, max(1, node.Detail.HistoryFromHeight), lastHeight, span.beginUnixMs)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/plan"
-	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // The search for the last block before a transfer was sent reads minBlockWindow blocks, and then
@@ -39,10 +40,12 @@ type Network interface {
 // Explainer explains transfers of one network, with the events and nodes as they were at New.
 // It is not safe for concurrent use.
 type Explainer struct {
-	ledger   *ledgerclient.Client
-	dialer   httpclient.Dialer
-	timeline events.Timeline
-	nodes    []inventory.NodeStatus
+	ledger    *ledgerclient.Client
+	connector credential.Connector
+	// httpClient keeps no connection.
+	httpClient *http.Client
+	timeline   events.Timeline
+	nodes      []inventory.NodeStatus
 	// evictionTimes has, by node, what loadEvictions has found, and searchErrors its result for each span.
 	evictionTimes map[string][]int64
 	searchErrors  map[interval]error
@@ -68,7 +71,8 @@ func New(ctx context.Context, network Network) (*Explainer, error) {
 	}
 	inventory.MarkEarlierEpochs(report.Nodes, minEpoch)
 	return &Explainer{
-		ledger: ledger, dialer: network.GetEnvironment().Transport, timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
+		ledger: ledger, connector: network.GetConnector(), httpClient: ledgerclient.NewPoolHTTPClient(network.GetConnector()),
+		timeline: addUnloggedResumes(addUnloggedNodes(timeline, report.Nodes), report.Nodes), nodes: report.Nodes,
 		evictionTimes: map[string][]int64{}, searchErrors: map[interval]error{},
 	}, nil
 }
@@ -80,7 +84,7 @@ func (e *Explainer) ExplainID(ctx context.Context, text string) (*Explanation, e
 	if err != nil {
 		return nil, err
 	}
-	report := ledgerclient.LookUpTransfer(ctx, e.nodes, e.ledger.Genesis.Hash, query)
+	report := ledgerclient.LookUpTransfer(ctx, e.httpClient, e.nodes, e.ledger.Genesis.Hash, query)
 	subject := report.Subject
 	if report.IsUnavailable {
 		return nil, fmt.Errorf("no node can tell now what became of the transfer %s; see `snownet status`", text)
@@ -126,7 +130,7 @@ func (e *Explainer) estimateDecisionTime(ctx context.Context, row results.Row) i
 	if err != nil {
 		return 0
 	}
-	subject := ledgerclient.LookUpTransfer(ctx, e.nodes, e.ledger.Genesis.Hash, query).Subject
+	subject := ledgerclient.LookUpTransfer(ctx, e.httpClient, e.nodes, e.ledger.Genesis.Hash, query).Subject
 	if subject == nil || subject.Height == 0 {
 		return 0
 	}

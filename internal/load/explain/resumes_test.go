@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -54,3 +55,5 @@ func TestPauseWithoutALoggedEndLastsUntilTheNodeRanAgain(t *testing.T) {
 func (recordedNetwork) GetEnvironment() process.Environment {
 	return process.Environment{}.ApplyDefaults()
 }
+
+func (recordedNetwork) GetConnector() credential.Connector { return credential.Connector{} }

@@ -35,6 +35,7 @@ import (
 	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -400,3 +401,5 @@ func (n *fakeNode) CheckAncestry(context.Context, uint64, chain.Hash) (ancestry.
 func (*fakeNetwork) GetEnvironment() process.Environment {
 	return process.Environment{}.ApplyDefaults()
 }
+
+func (*fakeNetwork) GetConnector() credential.Connector { return credential.Connector{} }

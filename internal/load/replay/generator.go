@@ -10,6 +10,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // connectTimeout bounds the wait for every node's stream before time zero. A node that is slower
@@ -122,13 +125,15 @@ func (j submittedJob) computeNextAge(dueAt, now time.Duration) time.Duration {
 }
 
 // newGenerator returns a generator that the caller must close. It prefers the nodes of site, if any.
-func newGenerator(site, genesisHash string, position client.Position) (*generator, error) {
-	pool, err := client.NewPool(nil, client.PoolOptions{PreferredSite: site, GenesisHash: genesisHash, Tracker: client.NewPositionTracker(position)})
+func newGenerator(connector credential.Connector, site, genesisHash string, position client.Position) (*generator, error) {
+	pool, err := client.NewPool(nil, client.PoolOptions{
+		PreferredSite: site, GenesisHash: genesisHash, Tracker: client.NewPositionTracker(position), HTTPClient: ledgerclient.NewPoolHTTPClient(connector),
+	})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	g := &generator{pool: pool, stopSchedule: cancel, jobsAdded: make(chan struct{}, 1), rechecker: &rechecker{pool: pool, ctx: ctx}}
+	g := &generator{pool: pool, stopSchedule: cancel, jobsAdded: make(chan struct{}, 1), rechecker: &rechecker{pool: pool, httpClient: inventory.NewHTTPClient(connector, maxRunningRechecks), ctx: ctx}}
 	g.scheduler.Go(func() { g.runSchedule(ctx) })
 	return g, nil
 }
@@ -138,6 +143,7 @@ func (g *generator) close() {
 	g.scheduler.Wait()
 	g.pool.Close()
 	g.rechecker.workers.Wait()
+	g.rechecker.httpClient.CloseIdleConnections()
 }
 
 // exchange takes new jobs and returns the oldest outcomes that no earlier call has returned.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -35,9 +36,10 @@ func (c *RecheckCounts) add(other RecheckCounts) {
 
 // rechecker looks up a share of the answered transfers at a random node, sends them again, and compares the answers.
 type rechecker struct {
-	pool    *client.Pool
-	ctx     context.Context
-	workers sync.WaitGroup
+	pool       *client.Pool
+	httpClient *http.Client
+	ctx        context.Context
+	workers    sync.WaitGroup
 
 	mutex        sync.Mutex
 	share        float64
@@ -70,7 +72,7 @@ func (r *rechecker) observeAnswer(transfer client.Transfer, first client.Answer)
 
 func (r *rechecker) runRecheck(transfer client.Transfer, first client.Answer, node client.Endpoint) {
 	lookupCtx, cancel := context.WithTimeout(r.ctx, lookupTimeout)
-	found, err := client.New(node.URL).WithTracker(r.pool.GetTracker()).WithMinHeight(first.AcceptedHeight).GetTransfer(lookupCtx, first.ID)
+	found, err := client.New(node.URL).WithHTTPClient(r.httpClient).WithTracker(r.pool.GetTracker()).WithMinHeight(first.AcceptedHeight).GetTransfer(lookupCtx, first.ID)
 	cancel()
 	transfer.AgeMs = 0
 	resent, _ := r.pool.SubmitAndWait(r.ctx, transfer) // After an error, resent is not final.

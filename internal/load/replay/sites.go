@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 const (
@@ -63,8 +64,8 @@ func NewGeneratorTask() host.AnyTask {
 	return generatorTask{Name: generatorTaskName, Run: table.runExchange}
 }
 
-func (t *sessionTable) runExchange(ctx context.Context, _ *host.Local, request sessionRequest) (sessionResponse, error) {
-	found, err := t.openSession(request)
+func (t *sessionTable) runExchange(ctx context.Context, local *host.Local, request sessionRequest) (sessionResponse, error) {
+	found, err := t.openSession(local.GetConnector(), request)
 	if found == nil {
 		return sessionResponse{IsLost: true}, err
 	}
@@ -76,7 +77,7 @@ func (t *sessionTable) runExchange(ctx context.Context, _ *host.Local, request s
 }
 
 // openSession returns the request's session, which call 0 creates, or nil if it is unknown.
-func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
+func (t *sessionTable) openSession(connector credential.Connector, request sessionRequest) (*session, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if existing := t.sessions[request.Session]; existing != nil {
@@ -87,7 +88,7 @@ func (t *sessionTable) openSession(request sessionRequest) (*session, error) {
 	} else if len(t.sessions) >= maxSessions {
 		return nil, fmt.Errorf("the agent already runs %d load generators; an abandoned one ends after %s", maxSessions, sessionTimeout)
 	}
-	created, err := newGenerator(request.Site, request.GenesisHash, request.Position)
+	created, err := newGenerator(connector, request.Site, request.GenesisHash, request.Position)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +186,7 @@ func (r *run) connectGenerators(ctx context.Context) (err error) {
 
 func (r *run) connectGenerator(ctx context.Context, record inventory.HostRecord) (*link, error) {
 	if record.Address == inventory.LocalHost {
-		local, err := newGenerator(record.Site, r.ledger.Genesis.Hash.String(), r.ledger.GetPosition())
+		local, err := newGenerator(r.network.GetConnector(), record.Site, r.ledger.Genesis.Hash.String(), r.ledger.GetPosition())
 		if err != nil {
 			return nil, err
 		}

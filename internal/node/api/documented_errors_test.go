@@ -17,7 +17,7 @@ func TestUnusualRequestsGetTheirDocumentedErrors(t *testing.T) {
 		statusCode, header, _ := sendRequest(t, method, node.URL+"/v1/transfers/stream", nil)
 		assert.Equal(t, []any{http.StatusMethodNotAllowed, http.MethodPost}, []any{statusCode, header.Get("Allow")}, method)
 	}
-	statusCode, _, document := sendRequest(t, http.MethodPost, node.URL+"/v1/drain", strings.NewReader(strings.Repeat(" ", 2000)))
+	statusCode, _, document := sendRequest(t, http.MethodPost, node.URL+"/v1/drain", strings.NewReader(strings.Repeat(" ", 5000)))
 	assert.Equal(t, []any{http.StatusRequestEntityTooLarge, client.CodeTooLarge}, []any{statusCode, document["code"]})
 	_, _, document = sendRequest(t, http.MethodPost, node.URL+"/v1/transfers", strings.NewReader("["+encodeJSON(t, network.Sign(1, 2, 10, 0))+`,{"from":1,}]`))
 	assert.Equal(t, []any{client.CodeMalformed, 1.0}, []any{document["code"], document["index"]})

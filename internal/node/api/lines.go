@@ -18,6 +18,7 @@ type lineWriter struct {
 
 func newLineWriter(writer http.ResponseWriter) *lineWriter {
 	writer.Header().Set("Content-Type", ndjsonType)
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx otherwise holds the lines until its buffer is full.
 	return &lineWriter{controller: http.NewResponseController(writer), writer: writer, encoder: json.NewEncoder(writer)}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -30,6 +31,14 @@ type connectionKey struct{}
 // getConnection returns the connection of the request that ctx belongs to.
 func getConnection(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
+// unwrapConnection returns the connection that accepted is, or that carries it.
+func unwrapConnection(accepted net.Conn) *connection {
+	if encrypted, ok := accepted.(*tls.Conn); ok {
+		accepted = encrypted.NetConn()
+	}
+	return accepted.(*connection)
+}
+
 // limitedListener accepts a connection once it has a slot for it. Further ones wait in the backlog.
 type limitedListener struct {
 	net.Listener
@@ -56,10 +65,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // serveRequest marks it as busy.
 func (l *limitedListener) attachTo(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, accepted)
+		return context.WithValue(ctx, connectionKey{}, unwrapConnection(accepted))
 	}
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
-		if held := accepted.(*connection).slot; state == http.StateClosed {
+		if held := unwrapConnection(accepted).slot; state == http.StateClosed {
 			held.release()
 		} else if state != http.StateActive {
 			held.setIdle(true)

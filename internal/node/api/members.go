@@ -10,10 +10,10 @@ import (
 	"rowena.example/snownet/client"
 )
 
-const maxOperatorRequestBytes = 1 << 10
+const maxOperatorRequestBytes = 4 << 10
 
 // ErrForbidden is the error of Backend.BeginDrain and Backend.ChangeArchives for a wrong token.
-var ErrForbidden = errors.New("the token does not match this node's credential and the request")
+var ErrForbidden = errors.New("the token is not an operator's signature of this request")
 
 func (s *Server) registerMemberRoutes(api huma.API) {
 	registerRead(s, api, s.accountPages, s.getRoster, describeGet("/v1/roster", "getRoster", "List every validator of the roster, with its addresses."))

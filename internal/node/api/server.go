@@ -34,6 +34,8 @@ type Config struct {
 	FindValidatorName func(chain.ValidatorID) string
 	// ListBlockTraces, unless nil, returns the traces that the node has of the heights first to last.
 	ListBlockTraces func(first, last uint64) []client.BlockTrace
+	// Access, unless nil, makes the API require TLS and a bearer token.
+	Access Access
 	// Metrics serves /metrics. If it is nil, that path is not found.
 	Metrics http.Handler
 	// MaxConnections bounds the clients' connections. The default is their part of the descriptors.Budget.
@@ -44,10 +46,12 @@ type Config struct {
 
 // Server is the HTTP API of one node. Its methods are safe for concurrent use.
 type Server struct {
-	name    string
-	backend Backend
-	logger  *slog.Logger
-	router  *http.ServeMux
+	name       string
+	backend    Backend
+	logger     *slog.Logger
+	router     *http.ServeMux
+	access     Access
+	authorized authorizedRequests
 	// queryParameters has the names that each pattern of router takes.
 	queryParameters map[string][]string
 
@@ -82,7 +86,7 @@ type publishedState struct {
 func NewServer(config Config) *Server {
 	connectionLimit := cmp.Or(config.MaxConnections, descriptors.GetBudget().ClientConnections)
 	s := &Server{
-		name: config.Name, verify: config.Verify, backend: config.Backend, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
+		name: config.Name, verify: config.Verify, backend: config.Backend, access: config.Access, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
@@ -160,11 +164,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:     http.HandlerFunc(s.serveRequest),
 		ReadTimeout: readTimeout, WriteTimeout: maxWait + writeTimeout, IdleTimeout: idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		MaxHeaderBytes: maxHeaderBytes, ErrorLog: httpserver.NewErrorLog(s.logger),
 	}
 	limited := &limitedListener{Listener: listener, ctx: ctx, slots: s.connections}
 	limited.attachTo(server)
-	if err := httpserver.Serve(ctx, server, limited, shutdownTimeout); err != nil {
+	if err := httpserver.Serve(ctx, server, s.applyTLS(limited), shutdownTimeout); err != nil {
 		return fmt.Errorf("serve the HTTP API on %s: %w", listener.Addr(), err)
 	}
 	return nil
@@ -179,7 +183,12 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	defer held.setIdle(true)
 	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	if err := s.checkQuery(request); err != nil {
+	endRequest, err := s.authorizeRequest(writer, request)
+	if err == nil {
+		defer endRequest()
+		err = s.checkQuery(request)
+	}
+	if err != nil {
 		// A transfer stream's body has no end for net/http to wait for.
 		writer.Header().Set("Connection", "close")
 		s.writeError(writer, err)

@@ -48,6 +48,8 @@ type Config struct {
 	GenesisDirectory string     `json:"genesis_directory"`
 	GenesisHash      chain.Hash `json:"genesis_hash"`
 	CredentialFile   string     `json:"credential_file"`
+	// CredentialUpdateFile, which an agent writes and which may be missing, overrides CredentialFile while it is newer.
+	CredentialUpdateFile string `json:"credential_update_file,omitempty"`
 	// MarkDirectory holds the log's high-water mark, which exposes a restored DataDirectory. No backup
 	// should include it. The default is FormatMarkDirectory(GenesisDirectory, Name).
 	MarkDirectory string `json:"mark_directory,omitempty"`

@@ -62,7 +62,8 @@ func (n *Network) SendDatagrams(datagrams []Datagram) {
 
 func (n *Network) sendPacketsLocked(packets []packet) {
 	self := n.getOwnRecord()
-	if self != n.sender.taggedRecord {
+	if codec := n.refreshCodec(n.sender.codec); self != n.sender.taggedRecord || codec != n.sender.codec {
+		n.sender.codec = codec
 		n.sender.taggedRecord, n.sender.addressTag = self, n.sender.codec.computeAddressTag(netip.MustParseAddrPort(self.Address))
 	}
 	header := packetHeader{sender: n.id, side: n.side.Load(), recordVersion: self.Version, siteTag: n.siteTag, addressTag: n.sender.addressTag}
@@ -108,14 +109,13 @@ type datagramReceiver struct {
 }
 
 func (n *Network) receiveDatagrams() error {
-	receiver := &datagramReceiver{
-		Network: n, codec: newPacketCodec(n.config.Credential, n.config.GenesisHash), delayLine: &delayLine{},
-	}
+	receiver := &datagramReceiver{Network: n, delayLine: &delayLine{}}
 	return n.socket.ReceiveBatches(maxPacketSize+1, n.config.ReceiveInterval, receiver.handleBatch) // The extra byte reveals truncation.
 }
 
 func (r *datagramReceiver) handleBatch(batch []transport.Packet, queueTime time.Duration) {
 	now := r.getTime()
+	r.codec = r.refreshCodec(r.codec)
 	// While the socket is read at intervals, a datagram is released at the read nearest its due time.
 	r.ready = r.delayLine.appendDue(now+queueTime, r.ready[:0])
 	for _, raw := range batch {
@@ -184,7 +184,7 @@ func (r *datagramReceiver) confirmRoute(incoming incomingPacket) route {
 	}
 	if incoming.header.recordVersion > known.version {
 		for _, address := range [...]netip.AddrPort{incoming.source, known.address} {
-			if address.IsValid() && r.codec.computeAddressTag(address) == incoming.header.addressTag {
+			if address.IsValid() && r.codec.isAddressTag(address, incoming.header.addressTag) {
 				return route{address, incoming.header.recordVersion}
 			}
 		}

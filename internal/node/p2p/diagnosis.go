@@ -142,7 +142,7 @@ func (n *Network) probeAddress(address netip.AddrPort) (answer *hello, side uint
 	if err != nil {
 		return nil, 0, err
 	}
-	s := n.newStream(connection, tls.Client, n.clientTLS)
+	s := n.newStream(connection, tls.Client, n.authenticator.Load().clientTLS)
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()
 	probe := hello{version: probeVersion, genesisHash: n.config.GenesisHash, purpose: purposeCall, sender: *n.getOwnRecord()}

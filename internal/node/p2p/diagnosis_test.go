@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/transport"
 )
@@ -57,7 +58,7 @@ func TestIsolatedNodeNamesTheCause(t *testing.T) {
 	}
 	nodes, logDirectory := map[string]*testNode{}, t.TempDir()
 	for expected, address := range map[string]string{
-		"another credential": startOther(func(c *Config) { c.Credential = NewCredential() }),
+		"another credential": startOther(func(c *Config) { c.Credential = credentialtest.NewHost() }),
 		"has genesis":        startOther(func(c *Config) { c.GenesisHash[0]++ }),
 		"but not over UDP":   startStreamOnlyPeer(t, ProtocolVersion),
 		"no peer answers":    listenNode(t, newTestConfig(1)).address,

@@ -5,7 +5,7 @@
 //   - Messages (TLS) may be lost or reordered when a stream is replaced or a queue overflows.
 //   - Calls (TLS) are requests with a response, on streams that carry no messages.
 //
-// Whatever reaches a handler was sent to this ValidatorID by a holder of the network's Credential
+// Whatever reaches a handler was sent to this ValidatorID by a holder of a host credential
 // with the same genesis hash. Peers are trusted to state their own ID. No behavior depends on a
 // correct wall clock. All methods of Network are safe for concurrent use.
 //

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -18,31 +17,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/credential"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
-func TestCredentialFileRoundTrips(t *testing.T) {
+func TestNodeJoinsWithACredentialFromAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "credential.pem")
-	require.NoError(t, testCredential.Write(path))
-	info, err := os.Stat(path)
-	require.NoError(t, err)
-	requireEqual(t, info.Mode().Perm(), 0o600)
-
+	require.NoError(t, testCredential.Write(vfs.OS{}, path))
 	config := newTestConfig(2, startNode(t, newTestConfig(1)).address)
-	config.Credential, err = ReadCredential(path)
+	var err error
+	config.Credential, err = credential.Read(path)
 	require.NoError(t, err)
 	node := startNode(t, config)
 	clocktest.WaitUntil(t, testTimeout, "the node has joined", func() bool { return len(node.ListPeers()) == 1 })
 	node.requireEcho(t, 1)
-
-	for _, mode := range []os.FileMode{0o644, 0o640, 0o602} {
-		require.NoError(t, os.Chmod(path, mode))
-		_, err = ReadCredential(path)
-		requireErrorContains(t, err, "chmod 600 "+path)
-	}
-	require.NoError(t, os.Chmod(path, 0o600))
-	require.NoError(t, os.WriteFile(path, testCredential.Encode()[:900], 0o600))
-	_, err = ReadCredential(path)
-	requireErrorContains(t, err, path)
 }
 
 func TestTLSIgnoresWallClocksAndRequiresAClientCertificate(t *testing.T) {
@@ -62,15 +50,6 @@ func TestTLSIgnoresWallClocksAndRequiresAClientCertificate(t *testing.T) {
 	require.NoError(t, runHandshake(1970, true))
 	require.NoError(t, runHandshake(2500, true))
 	requireErrorContains(t, runHandshake(2030, false), "certificate")
-}
-
-func FuzzParseCredential(f *testing.F) {
-	f.Add(testCredential.Encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if credential, err := ParseCredential(data); err == nil {
-			requireEqual(t, len(credential.secret), secretSize)
-		}
-	})
 }
 
 // FuzzDecodePacket checks that any payload round-trips, and that no changed bit is accepted.

@@ -44,7 +44,7 @@ func (n *Network) dialStream(ctx context.Context, peer chain.ValidatorID, purpos
 		n.counters.add(dialFailures, 1)
 		return nil, err
 	}
-	s := n.newStream(connection, tls.Client, n.clientTLS)
+	s := n.newStream(connection, tls.Client, n.authenticator.Load().clientTLS)
 	s.peer, s.purpose = peer, purpose
 	s.peerVersion.Store(target.version)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -114,7 +114,7 @@ func (n *Network) acceptStreams() {
 			}
 			continue
 		}
-		s := n.newStream(connection, tls.Server, n.serverTLS)
+		s := n.newStream(connection, tls.Server, n.authenticator.Load().serverTLS)
 		n.counters.add(handshakesEvicted, pending.admitStream(n.ctx, s))
 		n.startTask(func() {
 			defer n.streams.closeStream(s)

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,12 +14,13 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 )
 
 const testTimeout = 15 * time.Second
 
 var (
-	testCredential = NewCredential()
+	testCredential = credentialtest.NewHost()
 	testGenesis    = chain.ComputeHash([]byte("test genesis"))
 )
 
@@ -188,4 +190,10 @@ func requireEqual[T comparable](t testing.TB, actual, expected T) {
 	if actual != expected {
 		t.Fatalf("got %v, expected %v", actual, expected)
 	}
+}
+
+func generateBytes(length int) []byte {
+	data := make([]byte, length)
+	requireValue(cryptorand.Read(data))
+	return data
 }

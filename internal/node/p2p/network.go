@@ -3,7 +3,6 @@ package p2p
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +14,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -28,7 +28,8 @@ var ErrClosed = errors.New("peer network is closed")
 
 // Config holds the parameters of Listen.
 type Config struct {
-	Credential  *Credential
+	// Credential must be a host's.
+	Credential  *credential.Credential
 	GenesisHash chain.Hash
 	// Self is published to peers. An empty Self.Address stands for the bound address, and port 0
 	// for the bound port.
@@ -106,12 +107,12 @@ type Network struct {
 	// firstSaveInterval is the delay of the first write of the peer file.
 	firstSaveInterval time.Duration
 
-	listener             transport.StreamListener
-	serverTLS, clientTLS *tls.Config
-	attempts             attemptTable
-	streams              streamTable
-	relay                relayQueues
-	calls                callServer
+	listener      transport.StreamListener
+	authenticator atomic.Pointer[authenticator]
+	attempts      attemptTable
+	streams       streamTable
+	relay         relayQueues
+	calls         callServer
 	// handlers is valid once started is closed.
 	handlers Handlers
 	started  chan struct{}
@@ -172,16 +173,17 @@ func Listen(config Config) (*Network, error) {
 
 	n := &Network{
 		config: config, id: self.ID, siteTag: computeSiteTag(self.Site), delays: delays, startedAt: time.Now(),
-		socket: socket, sender: datagramSender{codec: newPacketCodec(config.Credential, config.GenesisHash), batch: transport.NewBatch(maxPacketSize)},
+		socket: socket, sender: datagramSender{batch: transport.NewBatch(maxPacketSize)},
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
 		gossipWakeup: make(chan struct{}, 1), advertiser: advertiser,
-		listener: listener, serverTLS: config.Credential.ServerTLSConfig(), clientTLS: config.Credential.ClientTLSConfig(),
+		listener: listener,
 		attempts: attemptTable{capacity: descriptors.GetBudget().PeerHandshakes},
 		streams:  streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
 		relay:    relayQueues{byPeer: map[chain.ValidatorID]*relayQueue{}},
 		calls:    callServer{slots: make(chan struct{}, maxServedCalls)},
 		started:  make(chan struct{}),
 	}
+	n.authenticator.Store(newAuthenticator(config.Credential))
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.loadPeerFile()
 	return n, nil

@@ -18,6 +18,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 	"rowena.example/snownet/internal/platform/transport"
 )
 
@@ -89,7 +90,7 @@ func TestListenRefusesInvalidConfig(t *testing.T) {
 func TestOtherNetworksNeverJoin(t *testing.T) {
 	for expected, change := range map[string]func(*Config){
 		"another network": func(c *Config) { c.GenesisHash[0]++ },
-		"certificate":     func(c *Config) { c.Credential = NewCredential() },
+		"certificate":     func(c *Config) { c.Credential = credentialtest.NewHost() },
 	} {
 		member := startNode(t, newTestConfig(1))
 		config := newTestConfig(2, member.address)

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"hash"
 	"net/netip"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 const (
@@ -50,25 +52,45 @@ type packetHeader struct {
 // credential and the genesis, and the header binds it to the sender and the receiver. A codec is
 // not safe for concurrent use.
 type packetCodec struct {
-	mac hash.Hash
-	sum [sha256.Size]byte
+	credential *credential.Credential
+	// macs has one key for each accepted secret, so two during a rotation. The codec sends with the first.
+	macs []hash.Hash
+	sum  [sha256.Size]byte
 }
 
-func newPacketCodec(credential *Credential, genesisHash chain.Hash) *packetCodec {
-	key := requireValue(hkdf.Key(sha256.New, credential.secret, genesisHash[:], "snownet datagram MAC v2", sha256.Size))
-	return &packetCodec{mac: hmac.New(sha256.New, key)}
+func newPacketCodec(own *credential.Credential, genesisHash chain.Hash) *packetCodec {
+	codec := &packetCodec{credential: own}
+	for _, secret := range own.ListSecrets() {
+		key := requireValue(hkdf.Key(sha256.New, secret, genesisHash[:], "snownet datagram MAC v2", sha256.Size))
+		codec.macs = append(codec.macs, hmac.New(sha256.New, key))
+	}
+	return codec
 }
 
-func (c *packetCodec) computeMAC(data []byte) []byte {
-	c.mac.Reset()
-	c.mac.Write(data)
-	return c.mac.Sum(c.sum[:0])[:macSize]
+func (c *packetCodec) computeMAC(mac hash.Hash, data []byte) []byte {
+	mac.Reset()
+	mac.Write(data)
+	return mac.Sum(c.sum[:0])[:macSize]
 }
 
-// computeAddressTag returns a keyed hash of address. Its input is shorter than any datagram's.
-func (c *packetCodec) computeAddressTag(address netip.AddrPort) uint32 {
+// isMACPrefix reports whether the MAC of data under any accepted secret begins with prefix.
+func (c *packetCodec) isMACPrefix(data, prefix []byte) bool {
+	return slices.ContainsFunc(c.macs, func(mac hash.Hash) bool { return hmac.Equal(prefix, c.computeMAC(mac, data)[:len(prefix)]) })
+}
+
+// encodeTaggedAddress returns the input of an address tag, which is shorter than any datagram.
+func encodeTaggedAddress(address netip.AddrPort) []byte {
 	ip := address.Addr().As16()
-	return binary.BigEndian.Uint32(c.computeMAC(binary.BigEndian.AppendUint16(ip[:], address.Port())))
+	return binary.BigEndian.AppendUint16(ip[:], address.Port())
+}
+
+// computeAddressTag returns a keyed hash of address.
+func (c *packetCodec) computeAddressTag(address netip.AddrPort) uint32 {
+	return binary.BigEndian.Uint32(c.computeMAC(c.macs[0], encodeTaggedAddress(address)))
+}
+
+func (c *packetCodec) isAddressTag(address netip.AddrPort, tag uint32) bool {
+	return c.isMACPrefix(encodeTaggedAddress(address), binary.BigEndian.AppendUint32(nil, tag))
 }
 
 // encodePacket overwrites buffer with the datagram and returns it.
@@ -79,7 +101,7 @@ func (c *packetCodec) encodePacket(buffer []byte, header packetHeader, body []by
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, header.siteTag)
 	buffer = append(binary.BigEndian.AppendUint32(buffer, header.addressTag), body...)
-	return append(buffer, c.computeMAC(buffer)...)
+	return append(buffer, c.computeMAC(c.macs[0], buffer)...)
 }
 
 // decodePacket authenticates data. The returned body aliases it.
@@ -88,7 +110,7 @@ func (c *packetCodec) decodePacket(data []byte) (packetHeader, []byte, error) {
 		return packetHeader{}, nil, errMalformed
 	}
 	signed, mac := data[:len(data)-macSize], data[len(data)-macSize:]
-	if !hmac.Equal(mac, c.computeMAC(signed)) {
+	if !c.isMACPrefix(signed, mac) {
 		return packetHeader{}, nil, errUnauthenticated
 	}
 	reader := wire.NewReader(signed[1:])

@@ -271,5 +271,6 @@ func (t *streamTable) closeLocked(s *stream) {
 func (n *Network) closeIdleStreams() {
 	for clock.Sleep(n.ctx, streamIdleTimeout/4) {
 		n.streams.closeUnusedSince(n.getTime() - streamIdleTimeout)
+		n.startTask(n.closeRefusedStreams) // A handshake may have ended after SetCredential.
 	}
 }

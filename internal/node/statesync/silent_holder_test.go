@@ -12,12 +12,13 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 )
 
 // The test uses real connections, because testNetwork ignores idle timeouts.
 func TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout(t *testing.T) {
 	t.Parallel()
-	credential := p2p.NewCredential()
+	credential := credentialtest.NewHost()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	startPeer := func(id chain.ValidatorID, bootstrapAddresses ...string) *p2p.Network {

@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/credential"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 	"rowena.example/snownet/internal/platform/transport"
 )
 
@@ -26,9 +27,9 @@ func TestLoopbackNameIsReplacedOnlyForARemoteCaller(t *testing.T) {
 
 func TestAgentWithAnotherCredentialIsNamed(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	server.TLS = p2p.NewCredential().ServerTLSConfig()
+	server.TLS = credentialtest.NewHost().ServerTLSConfig()
 	server.StartTLS()
 	defer server.Close()
-	_, err := NewClient(NewHTTPClient(transport.OS{}, p2p.NewCredential(), time.Minute), server.Listener.Addr().String(), chain.Hash{}).Describe(t.Context())
+	_, err := NewClient(NewHTTPClient(transport.OS{}, credentialtest.NewSource(t, credential.NewOwner()), time.Minute), server.Listener.Addr().String(), chain.Hash{}).Describe(t.Context())
 	require.ErrorContains(t, err, "another credential")
 }

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/httpclient"
 )
 
@@ -27,6 +27,10 @@ const idleConnectionCount = 4
 
 // ErrOtherAPIVersion is the error for every call to an agent that serves another version of the API.
 var ErrOtherAPIVersion = errors.New("the agent has another API version: restart it with this snownet binary, which leaves its validators running (see docs/upgrade.md)")
+
+// ErrOtherCredential is the error for an agent whose certificate is from another authority.
+var ErrOtherCredential = errors.New("the agent has another credential. If it has missed a rotation, run 'snownet credential sync'. " +
+	"If this directory has, attach a new file from the one that rotated. Otherwise install this network's credential.pem there, and restart it")
 
 // ParseAddress checks HOST or HOST:PORT, and returns it with a port.
 func ParseAddress(text string) (string, error) {
@@ -44,20 +48,27 @@ func ParseAddress(text string) (string, error) {
 	return net.JoinHostPort(hostName, strconv.FormatUint(portNumber, 10)), nil
 }
 
-// NewHTTPClient returns a client that authenticates to agents with credential. connectTimeout limits
-// the TCP and the TLS handshake, so that a dead host fails long calls early too.
-func NewHTTPClient(dialer httpclient.Dialer, credential *p2p.Credential, connectTimeout time.Duration) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+// NewHTTPClient returns a client that authenticates to agents with the current credential of source. connectTimeout
+// limits the TCP and the TLS handshake, so that a dead host fails long calls early too.
+func NewHTTPClient(dialer httpclient.Dialer, source *credential.Source, connectTimeout time.Duration) *http.Client {
+	return &http.Client{Transport: source.NewTransport(func(own *credential.Credential) http.RoundTripper {
+		return NewTransport(dialer, own.ClientTLSConfig(), connectTimeout)
+	})}
+}
+
+// NewTransport returns the transport of NewHTTPClient for one TLS configuration.
+func NewTransport(dialer httpclient.Dialer, config *tls.Config, connectTimeout time.Duration) *http.Transport {
+	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
 			return dialer.DialContext(ctx, network, address)
 		},
-		TLSClientConfig:     credential.ClientTLSConfig(),
+		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: idleConnectionCount,
 		IdleConnTimeout:     serverIdleTimeout / 2,
-	}}
+	}
 }
 
 // Client is the host.Host of another machine. It is safe for concurrent use.
@@ -165,7 +176,11 @@ func (c *Client) RunInputTask(ctx context.Context, task host.AnyTask, request js
 }
 
 func formatFilePath(file host.File) string {
-	return "files/" + url.PathEscape(string(file.Kind)) + "/" + file.Hash.String()
+	path := "files/" + url.PathEscape(string(file.Kind)) + "/" + file.Hash.String()
+	if file.Kind == host.ReleaseFile {
+		path += "?" + url.Values{"name": {file.Name}, "signature": {file.Signature}}.Encode()
+	}
+	return path
 }
 
 func postJSON[Response any](ctx context.Context, c *Client, path string, request any) (Response, error) {
@@ -196,7 +211,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	}
 	response, err := c.sendToExpectedHost(request)
 	if _, isOtherCredential := errors.AsType[*tls.CertificateVerificationError](err); isOtherCredential {
-		return nil, errors.New("the agent has another credential: install this network's credential.pem there, and restart it")
+		return nil, ErrOtherCredential
 	} else if err != nil {
 		// The URL adds nothing to the host's name, which the caller reports.
 		return nil, cmp.Or(errors.Unwrap(err), err)

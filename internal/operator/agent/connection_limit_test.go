@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/descriptors"
 )
@@ -17,7 +16,7 @@ import (
 func TestAgentClosesTheOldestSilentConnectionAtItsLimit(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &Server{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), credential: p2p.NewCredential(), logger: slog.New(slog.DiscardHandler)}
+	server := &Server{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), logger: slog.New(slog.DiscardHandler)}
 	exited := make(chan error, 1)
 	go func() { exited <- server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { <-exited })

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 )
 
 // causesByCode has the errors that errors.Is still finds in the error of a remote call.
-var causesByCode = map[string]error{"other-network": host.ErrOtherNetwork, "undeletable": host.ErrUndeletable}
+var causesByCode = map[string]error{"other-network": host.ErrOtherNetwork, "undeletable": host.ErrUndeletable, "outdated-policy": credential.ErrOutdated}
 
 // remoteError has the message of an agent, and its cause if that is among causesByCode.
 type remoteError struct {

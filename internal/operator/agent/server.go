@@ -1,7 +1,7 @@
 // Package agent serves a host.Local to other machines, and provides the client that implements
 // host.Host for them.
 //
-// The protocol is HTTP over mutual TLS with the network's credential. Its version is in the path:
+// The protocol is HTTP over mutual TLS, and the caller's certificate has its role. Its version is in the path:
 //
 //	POST /v2/calls/NAME         one method of host.Host, with JSON bodies
 //	POST /v2/tasks/NAME         one host.Task that is compiled into the agent
@@ -11,8 +11,8 @@
 //
 // A failed call has a status other than 200 and its message as the body, and may name its cause in Snownet-Cause. The Snownet-Genesis
 // header names the caller's network, and an agent that holds another network refuses the call. The
-// Snownet-Host header names a host ID, and an agent with another one answers 412 with its own. No
-// call carries a command, a program or a path.
+// Snownet-Host header names a host ID, and an agent with another one answers 412 with its own. A
+// caller without the role for a call gets 403. No call carries a command or a path.
 package agent
 
 import (
@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -35,8 +36,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 	"rowena.example/snownet/internal/platform/transport"
@@ -45,6 +46,9 @@ import (
 const (
 	// DefaultPort is the port of an agent address that names none.
 	DefaultPort = "7400"
+
+	// credentialUpdateFileName is in the root directory.
+	credentialUpdateFileName = "credential-update.pem"
 
 	genesisHeader = "Snownet-Genesis"
 	// Larger bodies are refused. The largest call carries the genesis of chain.MaxRosterSize validators.
@@ -62,15 +66,17 @@ const (
 
 // The names of the calls.
 const (
-	callDescribe      = "describe"
-	callInstall       = "install"
-	callCopyFile      = "copy-file"
-	callCreateNodes   = "create-nodes"
-	callApplyAction   = "apply-action"
-	callGetStatus     = "get-status"
-	callReadLogs      = "read-logs"
-	callRemoveRelease = "remove-release"
-	callUninstall     = "uninstall"
+	callDescribe         = "describe"
+	callInstall          = "install"
+	callCopyFile         = "copy-file"
+	callCreateNodes      = "create-nodes"
+	callApplyAction      = "apply-action"
+	callGetStatus        = "get-status"
+	callReadLogs         = "read-logs"
+	callRemoveRelease    = "remove-release"
+	callUninstall        = "uninstall"
+	callReadCredential   = "read-credential"
+	callUpdateCredential = "update-credential"
 )
 
 type copyRequest struct {
@@ -84,13 +90,15 @@ type uninstallRequest struct {
 
 // Server is one host's agent.
 type Server struct {
-	// Tasks are the only tasks that the agent runs. Set them before calling Serve.
-	Tasks []host.AnyTask
+	// Tasks are the only tasks that the agent runs. ViewerTasks are those of them that change nothing, and
+	// that a viewer may run too. Set both before calling Serve.
+	Tasks, ViewerTasks []host.AnyTask
 
-	local      *host.Local
-	hostID     string
-	credential *p2p.Credential
-	logger     *slog.Logger
+	local  *host.Local
+	hostID string
+	logger *slog.Logger
+	// updateMutex serializes updateCredential.
+	updateMutex sync.Mutex
 }
 
 // NewServer returns the agent of options.RootDirectory. It copies the running program to
@@ -103,11 +111,11 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 	if err := errors.Join(rootErr, credentialErr, executableErr); err != nil {
 		return nil, err
 	}
-	credential, err := p2p.ReadCredential(options.CredentialFile)
-	if err != nil {
-		return nil, fmt.Errorf("%w; pass --credential with the file that 'snownet init' wrote", err)
-	}
+	options.CredentialUpdateFile = filepath.Join(options.RootDirectory, credentialUpdateFileName)
 	local := host.NewLocal(options)
+	if _, err := local.Credential.ReadLatest(); err != nil {
+		return nil, fmt.Errorf("%w; pass --credential with the credential.pem that 'snownet init' wrote", err)
+	}
 	// A reinstalled host may hold restored data directories, but neither a network nor a default release.
 	genesisHash, genesisErr := local.GetGenesisHash()
 	releases, releasesErr := local.ListReleases()
@@ -125,7 +133,7 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	hostID, _ := local.ReadID() // Describe reports a damaged file, and the validators still need their agent.
-	return &Server{local: local, hostID: hostID, credential: credential, logger: logger}, nil
+	return &Server{local: local, hostID: hostID, logger: logger}, nil
 }
 
 // Serve answers calls and supervises the host's validators until ctx ends. They keep running afterwards.
@@ -133,30 +141,31 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{
 		Handler: s.buildHandler(), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: serverIdleTimeout,
-		ErrorLog: newErrorLog(s.logger), ConnState: httpserver.LimitUnusedConnections(descriptors.GetBudget().PeerStreams),
+		ErrorLog: httpserver.NewErrorLog(s.logger), ConnState: httpserver.LimitUnusedConnections(descriptors.GetBudget().PeerStreams),
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
 	workers.Go(func() { s.local.Supervise(ctx, s.logger) })
-	return httpserver.Serve(ctx, server, tls.NewListener(listener, s.credential.ServerTLSConfig()), shutdownTimeout)
+	return httpserver.Serve(ctx, server, tls.NewListener(listener, &tls.Config{GetConfigForClient: s.getTLSConfig}), shutdownTimeout)
 }
 
-func (s *Server) buildHandler() http.Handler {
-	mux := http.NewServeMux()
-	handleCall(mux, callDescribe, func(ctx context.Context, _ struct{}) (host.Description, error) { return s.local.Describe(ctx) })
-	handleCall(mux, callInstall, func(ctx context.Context, installation host.Installation) (struct{}, error) {
+// listRoutes returns every call, with the roles that may make it.
+func (s *Server) listRoutes() routeTable {
+	routes := routeTable{}
+	handleCall(routes, callDescribe, readers, func(ctx context.Context, _ struct{}) (host.Description, error) { return s.local.Describe(ctx) })
+	handleCall(routes, callInstall, operators, func(ctx context.Context, installation host.Installation) (struct{}, error) {
 		return struct{}{}, s.local.Install(ctx, installation)
 	})
-	handleCall(mux, callCopyFile, s.copyFile)
-	handleCall(mux, callCreateNodes, func(ctx context.Context, request host.CreateRequest) ([]host.NodeInfo, error) {
+	handleCall(routes, callCopyFile, operators, s.copyFile)
+	handleCall(routes, callCreateNodes, operators, func(ctx context.Context, request host.CreateRequest) ([]host.NodeInfo, error) {
 		request.AdvertiseHost = replaceLoopbackName(ctx, s.local.Environment.Transport, request.AdvertiseHost)
 		return s.local.CreateNodes(ctx, request)
 	})
-	handleCall(mux, callRemoveRelease, func(ctx context.Context, name string) (struct{}, error) {
+	handleCall(routes, callRemoveRelease, operators, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, s.local.RemoveRelease(ctx, name)
 	})
-	handleCall(mux, callApplyAction, func(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
+	handleCall(routes, callApplyAction, operators, func(ctx context.Context, request host.ActionRequest) ([]host.Failure, error) {
 		if len(request.Names) == 0 {
 			return nil, fmt.Errorf("action %q has no names: list the nodes that it applies to", request.Action)
 		}
@@ -164,24 +173,41 @@ func (s *Server) buildHandler() http.Handler {
 		request.AdvertiseHost = replaceLoopbackName(ctx, s.local.Environment.Transport, request.AdvertiseHost)
 		return s.local.ApplyAction(ctx, request)
 	})
-	handleCall(mux, callGetStatus, s.local.GetStatus)
-	handleCall(mux, callReadLogs, s.local.ReadLogs)
-	handleCall(mux, callUninstall, func(ctx context.Context, request uninstallRequest) (struct{}, error) {
+	handleCall(routes, callGetStatus, readers, s.local.GetStatus)
+	handleCall(routes, callReadLogs, readers, s.local.ReadLogs)
+	handleCall(routes, callUninstall, operators, func(ctx context.Context, request uninstallRequest) (struct{}, error) {
 		if request.Conditions != nil {
 			return struct{}{}, s.local.UninstallDrained(ctx, *request.Conditions)
 		}
 		return struct{}{}, s.local.Uninstall(ctx)
 	})
+	handleCall(routes, callReadCredential, owners, s.readCredential)
+	handleCall(routes, callUpdateCredential, owners, s.updateCredential)
 	for _, task := range s.Tasks {
-		mux.Handle("POST /v2/tasks/"+task.GetName(), newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
+		roles := operators
+		if slices.ContainsFunc(s.ViewerTasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {
+			roles = readers
+		}
+		routes["POST /v2/tasks/"+task.GetName()] = route{roles, newJSONHandler(maxTaskSize, func(ctx context.Context, request json.RawMessage) (json.RawMessage, error) {
 			return s.local.RunTask(ctx, task, request)
-		}))
-		mux.Handle("POST /v2/input-tasks/"+task.GetName(), s.newInputTaskHandler(task))
+		})}
+		routes["POST /v2/input-tasks/"+task.GetName()] = route{roles, s.newInputTaskHandler(task)}
 	}
-	mux.Handle("GET /v2/files/{kind}/{hash}", newFileHandler(s.sendFile))
-	mux.Handle("PUT /v2/files/{kind}/{hash}", newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
+	routes["GET /v2/files/{kind}/{hash}"] = route{fileReaders, newFileHandler(s.sendFile)}
+	routes["PUT /v2/files/{kind}/{hash}"] = route{operators, newFileHandler(func(_ http.ResponseWriter, request *http.Request, file host.File) error {
 		return s.local.WriteFile(request.Context(), file, request.Body)
-	}))
+	})}
+	return routes
+}
+
+// ListPatterns returns the http.ServeMux pattern of every call.
+func (s *Server) ListPatterns() []string { return slices.Sorted(maps.Keys(s.listRoutes())) }
+
+func (s *Server) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, served := range s.listRoutes() {
+		mux.Handle(pattern, s.requireRole(served))
+	}
 	// A Client takes status 404 for another API version, so this agent never sends it.
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("the agent does not serve %s: use the same snownet binary for commands and agents", request.URL.Path), http.StatusNotImplemented)
@@ -246,7 +272,7 @@ func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, e
 	if err != nil {
 		return struct{}{}, err
 	}
-	httpClient := NewHTTPClient(s.local.Environment.Transport, s.credential, handshakeTimeout)
+	httpClient := NewHTTPClient(s.local.Environment.Transport, s.local.Credential, handshakeTimeout)
 	defer httpClient.CloseIdleConnections()
 	contents, err := NewClient(httpClient, address, chain.Hash{}).ReadFile(ctx, request.File)
 	if err != nil {
@@ -255,8 +281,8 @@ func (s *Server) copyFile(ctx context.Context, request copyRequest) (struct{}, e
 	return struct{}{}, errors.Join(s.local.WriteFile(ctx, request.File, contents), contents.Close())
 }
 
-func handleCall[Request, Response any](mux *http.ServeMux, name string, call func(context.Context, Request) (Response, error)) {
-	mux.Handle("POST /v2/calls/"+name, newJSONHandler(maxCallSize, call))
+func handleCall[Request, Response any](routes routeTable, name string, roles []credential.Role, call func(context.Context, Request) (Response, error)) {
+	routes["POST /v2/calls/"+name] = route{roles, newJSONHandler(maxCallSize, call)}
 }
 
 func newJSONHandler[Request, Response any](maxSize int64, call func(context.Context, Request) (Response, error)) http.HandlerFunc {
@@ -301,7 +327,7 @@ func (s *Server) newInputTaskHandler(task host.AnyTask) http.HandlerFunc {
 
 func newFileHandler(handle func(http.ResponseWriter, *http.Request, host.File) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		file := host.File{Kind: host.FileKind(request.PathValue("kind"))}
+		file := host.File{Kind: host.FileKind(request.PathValue("kind")), Name: request.URL.Query().Get("name"), Signature: request.URL.Query().Get("signature")}
 		err := file.Hash.UnmarshalText([]byte(request.PathValue("hash")))
 		if err == nil {
 			err = handle(writer, request, file)

@@ -45,7 +45,7 @@ func findMinHeadHeight(current inventory.Inventory) (height uint64) {
 func waitForHead(ctx context.Context, network *apply.Executor, genesisHash chain.Hash) (current inventory.Inventory, head ancestry.Head, err error) {
 	for minHeight, deadline := uint64(0), time.Now().Add(headTimeout); ; clock.Sleep(ctx, headPollInterval) {
 		current, err = network.GetInventory(ctx)
-		inventory.ProbeNodes(ctx, network.Environment.Transport, current.Nodes, genesisHash, func(status inventory.NodeStatus) bool { return status.HostUnreachable })
+		inventory.ProbeNodes(ctx, network.GetConnector(), current.Nodes, genesisHash, func(status inventory.NodeStatus) bool { return status.HostUnreachable })
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return current, head, err
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
@@ -28,6 +27,8 @@ import (
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/credential"
+	"rowena.example/snownet/internal/platform/credential/credentialtest"
 	"rowena.example/snownet/internal/platform/transport"
 )
 
@@ -199,7 +200,7 @@ func TestAgentRefusesOtherCredentialsNetworksAndTasks(t *testing.T) {
 	network := newNetwork(t)
 	started := startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 1, started)
-	if _, err := agent.NewClient(agent.NewHTTPClient(transport.OS{}, p2p.NewCredential(), observe.ConnectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
+	if _, err := agent.NewClient(agent.NewHTTPClient(transport.OS{}, credentialtest.NewSource(t, credential.NewOwner()), observe.ConnectTimeout), started.address, chain.Hash{}).Describe(t.Context()); err == nil {
 		t.Error("a client with another credential was served")
 	}
 	otherNetwork, err := observe.HostGroup{Network: network.Observer, GenesisHash: chain.Hash{1}}.ConnectHost(started.address)

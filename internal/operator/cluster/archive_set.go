@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
@@ -61,7 +61,7 @@ func submitArchiveChanges(ctx context.Context, network *apply.Executor, current 
 		return errNoQuorum
 	}
 	stored, stateErr := network.ReadState()
-	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
+	operator, err := network.ReadOperatorCredential()
 	if err := errors.Join(stateErr, err); err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func submitArchiveChanges(ctx context.Context, network *apply.Executor, current 
 	target := serving[rand.IntN(len(serving))]
 	for _, change := range changes {
 		change.Epoch, change.RequestHeight = *cmp.Or(source.Detail.Epoch, new(uint32)), source.Detail.ArchiveSet.Height
-		change.Token = credential.ComputeArchiveToken(stored.GenesisHash, change.FormatSignedText())
+		change.Token = operator.Prove(nodeconfig.FormatArchiveText(stored.GenesisHash, change.FormatSignedText()))
 		if _, err := network.NewNodeClient(target.APIURL).ChangeArchives(ctx, change); err != nil {
 			return fmt.Errorf("send %s to %s: %w", change.Kind, target.Name, err)
 		}

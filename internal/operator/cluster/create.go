@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -51,6 +52,11 @@ func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	err = runCreationLocked(ctx, network, func() error {
 		if err := registerCommand(); err != nil && !errors.Is(err, spec.ErrNoNetwork) {
 			return err
+		}
+		if network.CheckExists() == nil && network.CheckUpgraded() == nil {
+			if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
+				return err
+			}
 		}
 		err := moveHosts(ctx, network, options.HostAddresses)
 		if errors.Is(err, spec.ErrNoNetwork) {
@@ -112,6 +118,8 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	current.Settings.SiteRoundTripsMs = options.expandRoundTripsMs(len(current.Settings.Sites))
 	if err := prepareDirectory(network, options); err != nil {
 		return err
+	} else if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
+		return err
 	}
 	locations, failures := surveyHosts(ctx, network, current, current.Settings.FirstRelease)
 	if len(locations) == 0 {
@@ -153,7 +161,7 @@ func listForeignFiles(network *apply.Executor, options UpOptions) []string {
 // already have the credential, so a network on hosts needs Init first.
 func prepareDirectory(network *apply.Executor, options UpOptions) error {
 	if len(options.HostAddresses) > 0 {
-		if !statefile.Exists(network.GetPath(spec.CredentialFileName)) {
+		if !network.HasCredential() {
 			return fmt.Errorf("%s is missing: run 'snownet init', and start the agents with that file", network.GetPath(spec.CredentialFileName))
 		}
 		return network.Init()

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -26,7 +26,7 @@ func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 	t.Parallel()
 	network := newSimulatedFleet(t, 0)
 	current, stateErr := network.ReadState()
-	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
+	own, err := credential.Read(network.GetPath(spec.CredentialFileName))
 	require.NoError(t, errors.Join(stateErr, err))
 	var reports []host.NodeStatus
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -51,7 +51,7 @@ func TestRosterAndHeightComeFromAServingNode(t *testing.T) {
 		reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: status.Name, APIURL: api.URL}, PID: 1, Detail: &status})
 		current.Nodes = append(current.Nodes, spec.NodeEntry{Node: inventory.Node{Name: status.Name, Host: current.Hosts[0].Address, State: inventory.Active}})
 	}
-	server.TLS = credential.ServerTLSConfig()
+	server.TLS = own.ServerTLSConfig()
 	server.StartTLS()
 	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath(spec.StateFileName), current))
 

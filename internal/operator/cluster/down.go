@@ -161,7 +161,7 @@ func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) err
 		}
 		names := []string{spec.AccountSeedFileName, spec.OperatorFileName}
 		if len(current.Hosts) == 0 {
-			names = append(names, spec.CredentialFileName)
+			names = append(names, spec.CredentialFileName, spec.OperatorCredentialFileName)
 			err = network.Local.RemoveReleases()
 		}
 		err = errors.Join(err, network.GetEventLog().Delete(), network.Local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.LeaseDirectoryName), spec.LeaseEntryPattern),

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -239,7 +239,7 @@ func askThroughAPI(ctx context.Context, network *apply.Executor, nodes []invento
 		return nil
 	}
 	current, stateErr := network.ReadState()
-	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
+	operator, err := network.ReadOperatorCredential()
 	if err := errors.Join(stateErr, err); err != nil {
 		return err
 	}
@@ -251,7 +251,7 @@ func askThroughAPI(ctx context.Context, network *apply.Executor, nodes []invento
 			api := network.NewNodeClient(node.APIURL)
 			status, err := inventory.Probe(ctx, api, node.Name, current.GenesisHash)
 			if err == nil && status.Health != client.HealthDraining {
-				_, err = api.Drain(ctx, client.DrainRequest{Token: credential.ComputeDrainToken(status.ValidatorID)})
+				_, err = api.Drain(ctx, client.DrainRequest{Token: operator.Prove(nodeconfig.FormatDrainText(status.ValidatorID))})
 			}
 			if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeNotFound) {
 				return fmt.Errorf("ask %s to leave: %w", node.Name, err)

@@ -10,16 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // serveAPIVersion1 replaces the agent with one that has only the paths /v1/, and fails the test if one is called.
 func (a *testAgent) serveAPIVersion1(t *testing.T) {
 	a.stop()
 	a.releasePort()
-	credential, err := p2p.ReadCredential(a.options.CredentialFile)
+	own, err := credential.Read(a.options.CredentialFile)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", a.address)
 	require.NoError(t, err)
@@ -27,7 +27,7 @@ func (a *testAgent) serveAPIVersion1(t *testing.T) {
 	mux.HandleFunc("/v1/", func(_ http.ResponseWriter, request *http.Request) {
 		t.Errorf("the older agent got %s", request.URL.Path)
 	})
-	server := &httptest.Server{Listener: tls.NewListener(listener, credential.ServerTLSConfig()), Config: &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}}
+	server := &httptest.Server{Listener: tls.NewListener(listener, own.ServerTLSConfig()), Config: &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}}
 	server.Start()
 	t.Cleanup(server.Close)
 }

@@ -66,6 +66,8 @@ type UpOptions struct {
 	Executable string
 	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
 	HostAddresses []string
+	// UsesAPITLS makes the client API require TLS and a token. It belongs to the credentials, and a stopped network may change it.
+	UsesAPITLS *bool
 	// Origin, if set, replaces the fields that describe a genesis: the network continues a backup.
 	Origin *spec.Origin
 	// MinReady is the share of the nodes that must serve for Up to succeed. By default it is

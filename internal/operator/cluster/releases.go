@@ -17,13 +17,13 @@ import (
 )
 
 // AddRelease copies a snownet binary into the directory, which is that of a one-machine network,
-// present or future, or of an agent. Binaries are never sent to other machines.
+// present or future, or of an agent.
 func AddRelease(ctx context.Context, network *apply.Executor, name, binaryPath string) error {
 	if err := host.ValidateLabel("release", name); err != nil {
 		return plan.OptionError{Cause: err}
 	}
 	if current, err := network.ReadState(); err == nil && len(current.Hosts) > 0 {
-		return errors.New("agents accept no programs: copy the binary to each host, and run 'snownet release add NAME BINARY --dir AGENT_DIRECTORY' there")
+		return errors.New("for a network on hosts, run 'snownet release push', or copy the binary to each host and run 'snownet release add NAME BINARY --dir AGENT_DIRECTORY' there")
 	}
 	binaryPath, err := filepath.Abs(binaryPath)
 	if err != nil {

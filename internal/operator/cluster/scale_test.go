@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -60,7 +60,7 @@ func BenchmarkLauncherAtReferenceSize(b *testing.B) {
 func newSimulatedFleet(t testing.TB, hostCount int) *apply.Executor {
 	network := newNetwork(t)
 	require.NoError(t, Create(t.Context(), network, UpOptions{NodeCount: 1, AccountCount: 10}))
-	credential, err := p2p.ReadCredential(network.GetPath(spec.CredentialFileName))
+	own, err := credential.Read(network.GetPath(spec.CredentialFileName))
 	require.NoError(t, err)
 	original, err := network.ReadState()
 	require.NoError(t, err)
@@ -90,7 +90,7 @@ func newSimulatedFleet(t testing.TB, hostCount int) *apply.Executor {
 			roster.Members = append(roster.Members, client.Member{Name: name, APIURL: api.URL, PeerAddress: address})
 			reports = append(reports, host.NodeStatus{NodeInfo: host.NodeInfo{Name: name, APIURL: api.URL}, PID: 1, Detail: &detail})
 		}
-		if server.TLS = credential.ServerTLSConfig(); hostIndex%20 != 0 {
+		if server.TLS = own.ServerTLSConfig(); hostIndex%20 != 0 {
 			server.StartTLS()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
@@ -66,8 +67,15 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	}
 	statuses := observed.Nodes
 	if options.ToRelease != "" {
+		wasUpgraded := network.CheckUpgraded() == nil
 		if statuses, err = stopOtherReleases(ctx, network, options.ToRelease, statuses); err != nil {
 			return nil, err
+		}
+		// Until now the earlier release had to be able to run the network, and so to read its credential.
+		if !wasUpgraded {
+			if err := access.Prepare(ctx, network, nil, options.UsesAPITLS); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := switchVerification(ctx, network, options.Parameters.Verify, statuses); err != nil {
@@ -79,6 +87,9 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	}
 	starter.startNodes(ctx, statuses)
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
+		return nil, err
+	}
+	if err := access.CheckNoPlainAPI(network, statuses); err != nil {
 		return nil, err
 	}
 	applyArchiveSettings(ctx, network, statuses)

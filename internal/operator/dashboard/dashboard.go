@@ -25,8 +25,10 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/events"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 )
@@ -39,6 +41,7 @@ const (
 
 // Source is the read-only part of a *apply.Executor.
 type Source interface {
+	GetConnector() credential.Connector
 	GetDirectory() string
 	GetGenesis() (*chain.Genesis, error)
 	GetStatus(context.Context, plan.Selector) (*observe.Report, error)
@@ -55,9 +58,10 @@ type Options struct {
 
 // Dashboard polls one network and serves the page.
 type Dashboard struct {
-	poller  *poller
-	options Options
-	latest  atomic.Pointer[pollResult]
+	poller     *poller
+	options    Options
+	httpClient *http.Client
+	latest     atomic.Pointer[pollResult]
 	// lookupSlots has one element for each transfer look-up in progress. If it is full, the next gets 429.
 	lookupSlots chan struct{}
 }
@@ -66,13 +70,14 @@ type Dashboard struct {
 func New(source Source, options Options) *Dashboard {
 	return &Dashboard{
 		poller: &poller{source: source, interval: options.PollInterval}, options: options,
-		lookupSlots: make(chan struct{}, maxConcurrentLookups),
+		lookupSlots: make(chan struct{}, maxConcurrentLookups), httpClient: inventory.NewHTTPClient(source.GetConnector(), 1),
 	}
 }
 
 // Serve polls the network and answers requests on listener until ctx ends. It closes listener. A
 // failed poll is shown on the page and does not end Serve.
 func (d *Dashboard) Serve(ctx context.Context, listener net.Listener) error {
+	defer d.httpClient.CloseIdleConnections()
 	group, ctx := errgroup.WithContext(ctx)
 	d.latest.Store(d.poller.pollNetwork(ctx, time.Now()))
 	server := &http.Server{

@@ -130,7 +130,7 @@ func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	d.runLookup(writer, func() {
-		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), latest.report.Nodes, latest.genesisHash, query))
+		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, query))
 	})
 }
 
@@ -144,7 +144,7 @@ func (d *Dashboard) serveAccount(writer http.ResponseWriter, request *http.Reque
 	}
 	d.runLookup(writer, func() {
 		latest := d.latest.Load()
-		if report, err := ledgerclient.LookUpAccount(request.Context(), latest.report.Nodes, latest.genesisHash, uint32(index), after); client.HasCode(err, client.CodeUnknownAccount) {
+		if report, err := ledgerclient.LookUpAccount(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, uint32(index), after); client.HasCode(err, client.CodeUnknownAccount) {
 			http.Error(writer, fmt.Sprintf("account %d does not exist", index), http.StatusNotFound)
 		} else if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // fakeSource is a Source whose contents a test sets, with update once it is shared.
@@ -114,3 +115,5 @@ func fetchJSON[T any](t *testing.T, url string) (document T, status int) {
 	}
 	return document, response.StatusCode
 }
+
+func (*fakeSource) GetConnector() credential.Connector { return credential.Connector{} }

@@ -138,7 +138,7 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	if hostID, err := l.ReadID(); err == nil { // Only an agent's host has an ID.
 		config.Machine = hostID
 	}
-	config.CredentialFile = l.options.CredentialFile
+	config.CredentialFile, config.CredentialUpdateFile = l.options.CredentialFile, l.options.CredentialUpdateFile
 	if config.SnapshotFile != "" {
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, filepath.Base(config.SnapshotFile))
 	}

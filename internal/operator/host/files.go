@@ -23,12 +23,16 @@ const (
 	GenesisFile  FileKind = "genesis"
 	AccountsFile FileKind = "accounts"
 	SnapshotFile FileKind = "snapshot"
+	ReleaseFile  FileKind = "release"
 )
 
 // File identifies a shared file by its kind and the SHA-256 hash of its contents.
 type File struct {
 	Kind FileKind   `json:"kind"`
 	Hash chain.Hash `json:"hash"`
+	// Name and Signature, which is in hex, belong to a ReleaseFile.
+	Name      string `json:"name,omitempty"`
+	Signature string `json:"signature,omitempty"`
 }
 
 func (l *Local) getFilePath(file File) (string, error) {
@@ -39,6 +43,8 @@ func (l *Local) getFilePath(file File) (string, error) {
 		return l.getPath(GenesisDirectoryName, chain.AccountsFileName), nil
 	case SnapshotFile:
 		return l.getPath(snapshotsDirectoryName, file.Hash.String()), nil
+	case ReleaseFile:
+		return l.findRelease(file.Name)
 	}
 	return "", fmt.Errorf("unknown file kind %q", file.Kind)
 }
@@ -53,7 +59,10 @@ func (l *Local) ReadFile(_ context.Context, file File) (io.ReadCloser, error) {
 }
 
 // WriteFile implements Host.
-func (l *Local) WriteFile(_ context.Context, file File, contents io.Reader) error {
+func (l *Local) WriteFile(ctx context.Context, file File, contents io.Reader) error {
+	if file.Kind == ReleaseFile {
+		return l.receiveRelease(ctx, file, contents)
+	}
 	path, err := l.getFilePath(file)
 	if err != nil {
 		return err
@@ -66,7 +75,11 @@ func (l *Local) WriteFile(_ context.Context, file File, contents io.Reader) erro
 
 // WriteVerified replaces the file at path with contents, if they have the hash of file.
 func WriteVerified(files vfs.FileSystem, path string, file File, contents io.Reader) error {
-	return statefile.Replace(files, path, 0o600, func(output statefile.Output) error {
+	mode := os.FileMode(0o600)
+	if file.Kind == ReleaseFile {
+		mode = 0o700
+	}
+	return statefile.Replace(files, path, mode, func(output statefile.Output) error {
 		hash, err := copyAndHash(output, io.LimitReader(contents, maxFileSize))
 		if err == nil && hash != file.Hash {
 			return fmt.Errorf("the %s file has hash %s, expected %s", file.Kind, hash, file.Hash)

@@ -1,9 +1,10 @@
 // Package host manages the validator processes of one machine.
 //
 // Host is the typed, batched interface that the launcher uses. Local implements it in this
-// process, and package agent serves a Local to other machines. No call carries a command, a
-// program or a path: a release is a binary that is already under the root directory.
+// process, and package agent serves a Local to other machines. No call carries a command or a
+// path, and the only program that one carries is a release that Options.ReleaseKey verifies.
 //
+//	credential-update.pem    an agent's credential after a rotation or a revocation
 //	genesis/                 genesis.json and accounts.bin, shared by the nodes
 //	host-id.json             an agent's Description.ID
 //	settings.json            the launcher's settings, stored for a later attach
@@ -22,6 +23,7 @@ package host
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -72,6 +74,9 @@ type Description struct {
 	ID string `json:"id,omitempty"`
 	// AgentVersion is that of the program that answers.
 	AgentVersion string `json:"agent_version,omitempty"`
+	Platform     string `json:"platform,omitempty"`
+	// ReleaseKey is Options.ReleaseKey.
+	ReleaseKey ed25519.PublicKey `json:"release_key,omitempty"`
 
 	Site     string    `json:"site,omitempty"`
 	LoadOnly bool      `json:"load_only,omitempty"`

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -48,8 +50,12 @@ type Options struct {
 	// RootDirectory and CredentialFile are absolute paths.
 	RootDirectory  string
 	CredentialFile string
-	Site           string
-	LoadOnly       bool
+	// CredentialUpdateFile is where an agent stores rotations and revocations.
+	CredentialUpdateFile string
+	// ReleaseKey, unless nil, lets WriteFile store the releases that its private half has signed.
+	ReleaseKey ed25519.PublicKey
+	Site       string
+	LoadOnly   bool
 	// BindHost is the address on which nodes listen. The default is 127.0.0.1.
 	BindHost string
 	// AdvertiseHost is the address that peers and clients are told. The default is
@@ -76,11 +82,16 @@ func (o Options) Validate() error {
 type Local struct {
 	Environment process.Environment
 
+	// Credential is the host credential of the nodes.
+	Credential *credential.Source
+
 	options     Options
 	probeClient *http.Client
 	// inspectedReleases maps a release's name to its inspectedRelease.
 	inspectedReleases  sync.Map
 	releaseInspections singleflight.Group
+	// pushMutex guards incomingReleaseName.
+	pushMutex sync.Mutex
 }
 
 // NewLocal returns the Host of options.RootDirectory.
@@ -88,11 +99,23 @@ func NewLocal(options Options) *Local {
 	options.BindHost = cmp.Or(options.BindHost, loopbackHost)
 	options.Ports = cmp.Or(options.Ports, DefaultLocalPorts)
 	environment := options.Environment.ApplyDefaults()
-	return &Local{Environment: environment, options: options, probeClient: inventory.NewHTTPClient(environment.Transport, 1)}
+	local := &Local{Environment: environment, options: options, Credential: credential.NewSource(options.CredentialFile, options.CredentialUpdateFile)}
+	local.probeClient = inventory.NewHTTPClient(local.GetConnector(), 1)
+	return local
+}
+
+// GetConnector returns the means to call any node's API as this host.
+func (l *Local) GetConnector() credential.Connector {
+	return credential.Connector{Dialer: l.Environment.Transport, Source: l.Credential}
 }
 
 func (l *Local) getPath(elements ...string) string {
 	return filepath.Join(l.options.RootDirectory, filepath.Join(elements...))
+}
+
+// WriteCredentialUpdate replaces Options.CredentialUpdateFile.
+func (l *Local) WriteCredentialUpdate(updated *credential.Credential) error {
+	return updated.Write(l.Environment.Files, l.options.CredentialUpdateFile)
 }
 
 // HasNodes reports whether a node has been created since the last Uninstall.
@@ -137,7 +160,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 		return Description{}, err
 	}
 	return Description{
-		ID: hostID, AgentVersion: GetProgramVersion().Version,
+		ID: hostID, AgentVersion: GetProgramVersion().Version, Platform: GetProgramVersion().Platform, ReleaseKey: l.options.ReleaseKey,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
 		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(),
 		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),

@@ -314,7 +314,7 @@ func (l *Local) findRelease(name string) (string, error) {
 
 // NewMissingReleaseError returns the error for a host that lacks the named release.
 func NewMissingReleaseError(name string) error {
-	return fmt.Errorf("release %q is not on the host: run 'snownet release add NAME BINARY' there", name)
+	return fmt.Errorf("release %q is not on the host: run 'snownet release add NAME BINARY' there, or 'snownet release push'", name)
 }
 
 // FindRelease returns the host's release of this name.

@@ -159,7 +159,8 @@ func (l *Local) requestStatus(ctx context.Context, current *record, timeout time
 	if isWildcardHost(probeHost) {
 		probeHost = loopbackHost
 	}
-	api := client.New("http://" + formatAddress(probeHost, current.PeerPort+1)).WithHTTPClient(l.probeClient)
+	scheme, _, _ := strings.Cut(current.APIURL, "://")
+	api := client.New(scheme + "://" + formatAddress(probeHost, current.PeerPort+1)).WithHTTPClient(l.probeClient)
 	detail, err := inventory.Probe(ctx, api, current.Name, config.GenesisHash)
 	// The first release reports no PID.
 	if err == nil && (detail.PID != 0 && detail.PID != current.Process.PID || !current.isAlive()) {

@@ -12,7 +12,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/transport"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 const headHeight = 100
@@ -151,7 +151,7 @@ func TestProbeRefusesAnotherNodeOrNetwork(t *testing.T) {
 		_, _ = fmt.Fprintf(writer, `{"name": "n1", "genesis_hash": %q}`, genesisHash)
 	}))
 	defer server.Close()
-	api := client.New(server.URL).WithHTTPClient(NewHTTPClient(transport.OS{}, 1))
+	api := client.New(server.URL).WithHTTPClient(NewHTTPClient(credential.Connector{}, 1))
 	_, err := Probe(t.Context(), api, "n1", genesisHash)
 	require.NoError(t, err)
 	_, err = Probe(t.Context(), api, "n2", genesisHash)

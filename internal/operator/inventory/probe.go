@@ -10,7 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // idleConnectionTimeout is below the API's own, so that no request meets a connection that the node is closing.
@@ -21,8 +21,8 @@ var ErrOtherNode = errors.New("another node has its address")
 
 // NewHTTPClient returns the client with which the tools call nodes. It ignores HTTP_PROXY, because
 // the network is private, and keeps up to idleConnectionCount connections to each node.
-func NewHTTPClient(dialer httpclient.Dialer, idleConnectionCount int) *http.Client {
-	return httpclient.NewWithDialer(&http.Transport{MaxIdleConnsPerHost: idleConnectionCount, IdleConnTimeout: idleConnectionTimeout}, dialer)
+func NewHTTPClient(connector credential.Connector, idleConnectionCount int) *http.Client {
+	return connector.NewHTTPClient(&http.Transport{MaxIdleConnsPerHost: idleConnectionCount, IdleConnTimeout: idleConnectionTimeout})
 }
 
 // Probe returns the status of the node that api calls. The error matches ErrOtherNode unless that
@@ -39,10 +39,10 @@ func Probe(ctx context.Context, api *client.Client, name string, genesisHash cha
 const DirectProbeTimeout = 2 * time.Second
 
 // ProbeNodes asks each node for which isProbed holds directly, and stores its answer.
-func ProbeNodes(ctx context.Context, dialer httpclient.Dialer, nodes []NodeStatus, genesisHash chain.Hash, isProbed func(NodeStatus) bool) {
+func ProbeNodes(ctx context.Context, connector credential.Connector, nodes []NodeStatus, genesisHash chain.Hash, isProbed func(NodeStatus) bool) {
 	ctx, cancel := context.WithTimeout(ctx, DirectProbeTimeout)
 	defer cancel()
-	httpClient := NewHTTPClient(dialer, 1)
+	httpClient := NewHTTPClient(connector, 1)
 	defer httpClient.CloseIdleConnections()
 	var probes sync.WaitGroup
 	defer probes.Wait()

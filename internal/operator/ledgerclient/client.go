@@ -36,7 +36,7 @@ import (
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
-	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 )
@@ -44,6 +44,7 @@ import (
 // Network is the part of a *apply.Executor that this package uses.
 type Network interface {
 	GetEnvironment() process.Environment
+	GetConnector() credential.Connector
 	GetDirectory() string
 	GetGenesis() (*chain.Genesis, error)
 	GetAccountSeed() (keys.Seed, error)
@@ -96,11 +97,16 @@ func New(network Network) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := inventory.NewHTTPClient(network.GetEnvironment().Transport, concurrentLookups)
+	httpClient := inventory.NewHTTPClient(network.GetConnector(), concurrentLookups)
 	httpClient.Transport = idleTransport{httpClient.Transport}
 	c := &Client{Genesis: genesis, ReportProgress: func(string, ...any) {}, network: network, httpClient: httpClient}
-	c.poolHTTPClient = httpclient.NewWithDialer(&http.Transport{DisableKeepAlives: true, DisableCompression: true}, network.GetEnvironment().Transport)
+	c.poolHTTPClient = NewPoolHTTPClient(network.GetConnector())
 	return c, c.loadPositions()
+}
+
+// NewPoolHTTPClient returns a value for client.PoolOptions.HTTPClient.
+func NewPoolHTTPClient(connector credential.Connector) *http.Client {
+	return connector.NewHTTPClient(&http.Transport{DisableKeepAlives: true, DisableCompression: true})
 }
 
 // CheckNetworkExists returns ErrNetworkDeleted if the directory now holds no network, or another one.

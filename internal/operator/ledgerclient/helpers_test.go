@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/process"
 )
 
@@ -66,3 +67,5 @@ func (n *testNetwork) GetStatus(context.Context, plan.Selector) (*observe.Report
 func (*testNetwork) GetEnvironment() process.Environment {
 	return process.Environment{}.ApplyDefaults()
 }
+
+func (*testNetwork) GetConnector() credential.Connector { return credential.Connector{} }

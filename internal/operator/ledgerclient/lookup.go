@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,13 +96,13 @@ func ParseTransferQuery(text string, genesisHash chain.Hash) (TransferQuery, err
 }
 
 // LookUpTransfer asks a sample of the nodes about query, and one node for the deciding block.
-func LookUpTransfer(ctx context.Context, allNodes []inventory.NodeStatus, genesisHash chain.Hash, query TransferQuery) TransferReport {
+func LookUpTransfer(ctx context.Context, httpClient *http.Client, allNodes []inventory.NodeStatus, genesisHash chain.Hash, query TransferQuery) TransferReport {
 	nodes := selectQueriedNodes(allNodes)
 	report := TransferReport{Account: query.payment.From, Nonce: query.payment.Nonce}
-	subject, answers := queryNodes(ctx, nodes, query.payment, genesisHash)
+	subject, answers := queryNodes(ctx, httpClient, nodes, query.payment, genesisHash)
 	if winnerPayment, _, err := chain.ParseID(subject.WinnerID, genesisHash); err == nil {
 		// Any ID with a used nonce is answered with the winner's, so a nonce needs no index of its own.
-		winner, winnerAnswers := queryNodes(ctx, nodes, winnerPayment, genesisHash)
+		winner, winnerAnswers := queryNodes(ctx, httpClient, nodes, winnerPayment, genesisHash)
 		if query.isNonceOnly {
 			subject, answers, query.isNonceOnly = winner, winnerAnswers, false
 		} else {
@@ -118,7 +119,7 @@ func LookUpTransfer(ctx context.Context, allNodes []inventory.NodeStatus, genesi
 			answer.Height != subject.Height && answer.Reason != client.ReasonNonceExpired)
 	})
 	if subject.IsFinal() && subject.Reason != client.ReasonNonceExpired {
-		report.Block = readBlockSummary(ctx, allNodes, subject.Height)
+		report.Block = readBlockSummary(ctx, httpClient, allNodes, subject.Height)
 	}
 	return report
 }
@@ -138,14 +139,14 @@ func selectQueriedNodes(nodes []inventory.NodeStatus) []inventory.NodeStatus {
 }
 
 // queryNodes returns every node's answer about payment, and the most conclusive one.
-func queryNodes(ctx context.Context, nodes []inventory.NodeStatus, payment chain.Payment, genesisHash chain.Hash) (*TransferOutcome, []NodeAnswer) {
+func queryNodes(ctx context.Context, httpClient *http.Client, nodes []inventory.NodeStatus, payment chain.Payment, genesisHash chain.Hash) (*TransferOutcome, []NodeAnswer) {
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	id, answers := payment.FormatID(genesisHash), make([]NodeAnswer, len(nodes))
 	var workers sync.WaitGroup
 	for index, node := range nodes {
 		workers.Go(func() {
-			result, err := client.New(node.APIURL).GetTransfer(ctx, id)
+			result, err := client.New(node.APIURL).WithHTTPClient(httpClient).GetTransfer(ctx, id)
 			if client.HasCode(err, client.CodeNotFound) && !node.IsServing() {
 				result = client.Result{Status: StatusUnavailable, Message: fmt.Sprintf("%s at height %d, where the nonce is unused", node.Health, node.AcceptedHeight)}
 			} else if client.HasCode(err, client.CodeNotFound) {
@@ -171,7 +172,7 @@ func queryNodes(ctx context.Context, nodes []inventory.NodeStatus, payment chain
 }
 
 // readBlockSummary reads the block at height from a node that stores it, or returns nil.
-func readBlockSummary(ctx context.Context, nodes []inventory.NodeStatus, height uint64) *BlockSummary {
+func readBlockSummary(ctx context.Context, httpClient *http.Client, nodes []inventory.NodeStatus, height uint64) *BlockSummary {
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	index := slices.IndexFunc(nodes, func(node inventory.NodeStatus) bool {
@@ -180,7 +181,7 @@ func readBlockSummary(ctx context.Context, nodes []inventory.NodeStatus, height 
 	if index < 0 {
 		return nil
 	}
-	block, err := client.New(nodes[index].APIURL).WithMinHeight(height).GetBlock(ctx, height)
+	block, err := client.New(nodes[index].APIURL).WithHTTPClient(httpClient).WithMinHeight(height).GetBlock(ctx, height)
 	if err != nil {
 		return nil
 	}

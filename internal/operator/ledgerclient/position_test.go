@@ -105,7 +105,7 @@ func TestNoOutcomeOfAStalledNodeIsFinal(t *testing.T) {
 	ledger := openCommand(t, t.TempDir(), dropped)
 	report, err := ledger.network.GetStatus(t.Context(), plan.Selector{})
 	require.NoError(t, err)
-	found := LookUpTransfer(t.Context(), report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment})
+	found := LookUpTransfer(t.Context(), ledger.httpClient, report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment})
 	require.Equal(t, StatusUnavailable, found.Subject.Status)
 	require.Nil(t, found.Block)
 
@@ -129,7 +129,7 @@ func TestCommandsIgnoreAHigherNodeOfADroppedEpoch(t *testing.T) {
 	ledger := openCommand(t, directory, dropped, recovered)
 	report, err := ledger.network.GetStatus(t.Context(), plan.Selector{})
 	require.NoError(t, err)
-	require.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment}).Subject.Status)
+	require.Equal(t, StatusUnknown, LookUpTransfer(t.Context(), ledger.httpClient, report.Nodes, ledger.Genesis.Hash, TransferQuery{payment: payment}).Subject.Status)
 	for block, err := range ledger.StreamBlocks(t.Context(), 2, 2) {
 		require.NoError(t, err)
 		require.EqualValues(t, 7, block.Epoch)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"slices"
 
 	"rowena.example/snownet/client"
@@ -85,12 +86,12 @@ type AccountReport struct {
 }
 
 // LookUpAccount asks up to maxProofAttempts serving nodes in turn, archive nodes first.
-func LookUpAccount(ctx context.Context, allNodes []inventory.NodeStatus, genesisHash chain.Hash, account uint32, after string) (report AccountReport, err error) {
+func LookUpAccount(ctx context.Context, httpClient *http.Client, allNodes []inventory.NodeStatus, genesisHash chain.Hash, account uint32, after string) (report AccountReport, err error) {
 	nodes := slices.DeleteFunc(slices.Clone(allNodes), func(node inventory.NodeStatus) bool { return !node.IsServing() || node.InEarlierEpoch })
 	slices.SortStableFunc(nodes, func(a, b inventory.NodeStatus) int { return len(b.Detail.IndexedRanges) - len(a.Detail.IndexedRanges) })
 	err = errors.New("no node serves")
 	for _, node := range nodes[:min(len(nodes), maxProofAttempts)] {
-		if report, err = lookUpAccountAt(ctx, node, genesisHash, account, after); err == nil || isFinalRefusal(err) {
+		if report, err = lookUpAccountAt(ctx, httpClient, node, genesisHash, account, after); err == nil || isFinalRefusal(err) {
 			break
 		}
 	}
@@ -100,10 +101,10 @@ func LookUpAccount(ctx context.Context, allNodes []inventory.NodeStatus, genesis
 	return report, err
 }
 
-func lookUpAccountAt(ctx context.Context, node inventory.NodeStatus, genesisHash chain.Hash, account uint32, after string) (report AccountReport, err error) {
+func lookUpAccountAt(ctx context.Context, httpClient *http.Client, node inventory.NodeStatus, genesisHash chain.Hash, account uint32, after string) (report AccountReport, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	api := client.New(node.APIURL)
+	api := client.New(node.APIURL).WithHTTPClient(httpClient)
 	if _, err := inventory.Probe(ctx, api, node.Name, genesisHash); err != nil {
 		return report, fmt.Errorf("%s: %w", node.Name, err)
 	} else if report.Account, err = api.GetAccount(ctx, account); err != nil {

@@ -38,7 +38,7 @@ func DescribeSilentHosts(report *Report) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("hosts that do not answer: %s. Their nodes may be running. Check this directory's %s, start their agents, or pass their new addresses to 'snownet up --hosts'",
-		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))), spec.CredentialFileName)}
+		inventory.FormatNames(slices.Sorted(maps.Keys(report.UnreachableHosts))), spec.OperatorCredentialFileName)}
 }
 
 func DescribeMissingHeights(current inventory.Inventory, missing inventory.Heights) string {

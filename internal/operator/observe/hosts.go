@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -67,11 +66,10 @@ func (g HostGroup) ConnectAgent(address string) (*agent.Client, error) {
 	n.agentClientMutex.Lock()
 	defer n.agentClientMutex.Unlock()
 	if n.AgentClient == nil {
-		credential, err := p2p.ReadCredential(n.GetPath(spec.CredentialFileName))
-		if err != nil {
+		if _, err := n.ReadOperatorCredential(); err != nil {
 			return nil, err
 		}
-		n.AgentClient = agent.NewHTTPClient(n.Environment.Transport, credential, ConnectTimeout+g.ExtraTimeout)
+		n.AgentClient = agent.NewHTTPClient(n.Environment.Transport, n.Credential, ConnectTimeout+g.ExtraTimeout)
 	}
 	target := agent.NewClient(n.AgentClient, address, g.GenesisHash)
 	if index := slices.IndexFunc(g.records, func(record inventory.HostRecord) bool { return record.Address == address }); index >= 0 {

@@ -33,6 +33,6 @@ type Observer struct {
 func NewObserver(directory *spec.Directory) *Observer {
 	return &Observer{
 		Directory: directory, ProgressTimeout: defaultProgressTimeout, RepairInterval: defaultRepairInterval,
-		nodeClient: inventory.NewHTTPClient(directory.Environment.Transport, 1),
+		nodeClient: inventory.NewHTTPClient(directory.GetConnector(), 1),
 	}
 }

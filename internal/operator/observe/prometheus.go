@@ -19,9 +19,11 @@ func (r *Report) ListPrometheusTargets() []PrometheusTarget {
 		return status.APIURL != "" && (status.State == inventory.Active || status.State == inventory.Draining)
 	})
 	return collections.Map(scraped, func(status inventory.NodeStatus) PrometheusTarget {
-		return PrometheusTarget{
-			Targets: []string{strings.TrimPrefix(status.APIURL, "http://")},
-			Labels:  map[string]string{"node": status.Name, "site": status.Site, "host": status.Host},
+		scheme, address, _ := strings.Cut(status.APIURL, "://")
+		labels := map[string]string{"node": status.Name, "site": status.Site, "host": status.Host}
+		if scheme == "https" {
+			labels["__scheme__"] = scheme
 		}
+		return PrometheusTarget{Targets: []string{address}, Labels: labels}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/spec"
-	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/credential"
 )
 
 // resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
@@ -68,7 +68,7 @@ func (g quorumGuard) addReplacedDisks(roster []chain.Validator, intactKeys []cha
 // quorumGuard keeps a new epoch from starting beside a chain that is still running.
 type quorumGuard struct {
 	inventory.Inventory
-	dialer         httpclient.Dialer
+	connector      credential.Connector
 	genesisHash    chain.Hash
 	destroyedNodes []string
 	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.

@@ -355,7 +355,7 @@ func (r *recoverer) confirmEpoch(ctx context.Context) error {
 
 // updateGuard observes the listed nodes, and the unmanaged ones that any record names.
 func (r *recoverer) updateGuard(ctx context.Context) (err error) {
-	guard := quorumGuard{dialer: r.network.Environment.Transport, genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable, hasIntactFiles: r.guard.hasIntactFiles}
+	guard := quorumGuard{connector: r.network.GetConnector(), genesisHash: r.genesis.Hash, unreadable: r.guard.unreadable, hasIntactFiles: r.guard.hasIntactFiles}
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
@@ -363,7 +363,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 		return err
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.
-	inventory.ProbeNodes(ctx, r.network.Environment.Transport, guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
+	inventory.ProbeNodes(ctx, r.network.GetConnector(), guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
 	unmanaged, err := r.network.ListUnmanagedNodes()
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ func (g *quorumGuard) addUnmanagedNodes(ctx context.Context, nodes []inventory.N
 			isKnown[key], added = true, append(added, inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable})
 		}
 	}
-	inventory.ProbeNodes(ctx, g.dialer, added, g.genesisHash, func(inventory.NodeStatus) bool { return true })
+	inventory.ProbeNodes(ctx, g.connector, added, g.genesisHash, func(inventory.NodeStatus) bool { return true })
 	g.Nodes = append(g.Nodes, slices.DeleteFunc(added, func(node inventory.NodeStatus) bool { return node.Detail == nil && !areMembers })...)
 }
 
@@ -124,7 +124,7 @@ func (r *recoverer) listNodesAhead() []inventory.NodeStatus {
 func (g quorumGuard) waitUntilUnmanagedStall(ctx context.Context) {
 	serving := g.listRunningUnmanaged()
 	for startedAt := time.Now(); slices.ContainsFunc(serving, inventory.NodeStatus.IsServing) && time.Since(startedAt) < stallTimeout && clock.Sleep(ctx, contactPollInterval); {
-		inventory.ProbeNodes(ctx, g.dialer, serving, g.genesisHash, inventory.NodeStatus.IsServing)
+		inventory.ProbeNodes(ctx, g.connector, serving, g.genesisHash, inventory.NodeStatus.IsServing)
 	}
 }
 
@@ -232,7 +232,7 @@ func (r *recoverer) waitForContact(ctx context.Context, started []inventory.Node
 	var height, receivedBytes uint64
 	isAnyNode := func(inventory.NodeStatus) bool { return true }
 	for advancedAt := time.Now(); len(started) > 0 && time.Since(advancedAt) < contactProgressTimeout && clock.Sleep(ctx, contactPollInterval); {
-		inventory.ProbeNodes(ctx, r.network.Environment.Transport, started, r.genesis.Hash, isAnyNode)
+		inventory.ProbeNodes(ctx, r.network.GetConnector(), started, r.genesis.Hash, isAnyNode)
 		for _, node := range started {
 			if node.Detail == nil {
 				continue
@@ -250,7 +250,7 @@ func (r *recoverer) waitForContact(ctx context.Context, started []inventory.Node
 		}
 		// The contact may show that a node is ahead only by blocks that an earlier recovery dropped.
 		awaited := slices.DeleteFunc(slices.Clone(ahead), func(node inventory.NodeStatus) bool { return node.AcceptedHeight <= height })
-		if inventory.ProbeNodes(ctx, r.network.Environment.Transport, awaited, r.genesis.Hash, isAnyNode); !slices.ContainsFunc(awaited, isOnChain) {
+		if inventory.ProbeNodes(ctx, r.network.GetConnector(), awaited, r.genesis.Hash, isAnyNode); !slices.ContainsFunc(awaited, isOnChain) {
 			return
 		}
 	}

@@ -11,12 +11,15 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/process"
 )
 
 const (
 	// CredentialFileName is the file that every host needs.
 	CredentialFileName = "credential.pem"
+	// OperatorCredentialFileName has the credential with which the directory's commands call agents and nodes.
+	OperatorCredentialFileName = "operator.pem"
 	// LeaseDirectoryName holds the state of package ledgerclient.
 	LeaseDirectoryName = "leases"
 	// ManifestDirectoryName holds the manifests of replays.
@@ -46,6 +49,8 @@ type Directory struct {
 	directory string
 
 	Local *host.Local
+	// Credential follows OperatorCredentialFileName. Releases 1 to 3 wrote only CredentialFileName.
+	Credential *credential.Source
 	// lastRead saves decoding the state file again while its contents are the same.
 	lastRead atomic.Pointer[decodedState]
 }
@@ -59,6 +64,7 @@ func NewDirectory(environment process.Environment, directory string) (*Directory
 	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName), Environment: environment})
 	return &Directory{
 		Environment: local.Environment, directory: absolute, Local: local,
+		Credential:     credential.NewSourceWithFallback(filepath.Join(absolute, OperatorCredentialFileName), filepath.Join(absolute, CredentialFileName)),
 		ReportProgress: func(string, ...any) {},
 	}, nil
 }
@@ -71,6 +77,11 @@ func (d *Directory) CheckExists() error {
 
 // GetEnvironment returns n.Environment.
 func (d *Directory) GetEnvironment() process.Environment { return d.Environment }
+
+// GetConnector returns the means to call any node's API with the directory's credential.
+func (d *Directory) GetConnector() credential.Connector {
+	return credential.Connector{Dialer: d.Environment.Transport, Source: d.Credential}
+}
 
 // GetDirectory returns the absolute path of the network's directory.
 func (d *Directory) GetDirectory() string { return d.directory }

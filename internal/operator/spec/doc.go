@@ -5,8 +5,9 @@
 //	reservations.json  the running operations and their nodes; see package reservation
 //	genesis/           genesis.json and accounts.bin
 //	account-seed       the secret from which account keys are derived
-//	credential.pem     the secret that authenticates peers, agents and operators
-//	operator.json      both secrets and the host list, for an attach
+//	credential.pem     the credential for hosts
+//	operator.pem       the credential of the directory's commands; the owner's has the certificate authority
+//	operator.json      that, the account seed and the host list, for an attach
 //
 // A one-machine network also uses the directory as the root of its host.Local.
 // A Directory is safe for concurrent use, and so is one directory by several processes.

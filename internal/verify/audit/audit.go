@@ -35,7 +35,7 @@ import (
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/keys"
-	"rowena.example/snownet/internal/platform/transport"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -61,6 +61,7 @@ type network interface {
 	ListNodes() ([]inventory.Node, error)
 	GetInventory(ctx context.Context) (inventory.Inventory, error)
 	GetGenesis() (*chain.Genesis, error)
+	GetConnector() credential.Connector
 	GetOpeningBalances() ([]uint64, error)
 	GetAccountSeed() (keys.Seed, error)
 	GetProbeAccount(ctx context.Context) (uint32, error)
@@ -142,7 +143,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	findings := &findings{reportProgress: reportProgress}
 	return &auditor{
 		network: network, options: options, genesis: genesis, findings: findings, announcedEpoch: announcedEpoch,
-		httpClient:            inventory.NewHTTPClient(transport.OS{}, idleConnectionCount),
+		httpClient:            inventory.NewHTTPClient(network.GetConnector(), idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
 		reference: newReferenceChain(genesis, balances, findings), lastProgressTime: time.Now(),
 		linkHealthTimes: map[linkFaultKey][]interval{}, disputedHeights: map[uint64]bool{},

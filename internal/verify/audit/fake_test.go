@@ -25,6 +25,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -422,3 +423,5 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 	}
 	return []any{client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound}}
 }
+
+func (*fakeNetwork) GetConnector() credential.Connector { return credential.Connector{} }

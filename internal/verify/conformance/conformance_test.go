@@ -26,7 +26,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
-	"rowena.example/snownet/internal/platform/transport"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -80,7 +80,7 @@ func startProxy(t *testing.T, node inventory.Node, edit func(path string, answer
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		forwarded, _ := http.NewRequestWithContext(request.Context(), request.Method, target+request.URL.RequestURI(), bytes.NewReader(body))
-		received, err := inventory.NewHTTPClient(transport.OS{}, -1).Do(forwarded)
+		received, err := inventory.NewHTTPClient(credential.Connector{}, -1).Do(forwarded)
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -25,7 +25,6 @@ import (
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -87,7 +86,7 @@ func Open(ctx context.Context, network *apply.Executor, accounts accountset.Set)
 	}
 	suite := &Suite{
 		network: network, ledger: ledger, genesis: ledger.Genesis, seed: seed, signer: keys.NewSigner(seed, ledger.Genesis.Hash),
-		httpClient: inventory.NewHTTPClient(transport.OS{}, AccountCount), lease: lease,
+		httpClient: inventory.NewHTTPClient(network.GetConnector(), AccountCount), lease: lease,
 		hasArchive: slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.Archive && node.IsPresent() }),
 	}
 	for index := 0; index+1 < len(leased); index += 2 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,6 +46,8 @@ type testNetwork struct {
 	ctx       context.Context
 	directory string
 	clients   map[string]*client.Client
+	// httpClient is set for an API with TLS.
+	httpClient *http.Client
 }
 
 // newNetwork returns a network that does not exist yet. The end of the test stops it.
@@ -126,7 +129,9 @@ func (n *testNetwork) findNode(name string) nodeStatus {
 func (n *testNetwork) getClient(name string) *client.Client {
 	n.t.Helper()
 	if n.clients[name] == nil {
-		n.clients[name] = client.New(n.findNode(name).APIURL)
+		if n.clients[name] = client.New(n.findNode(name).APIURL); n.httpClient != nil {
+			n.clients[name] = n.clients[name].WithHTTPClient(n.httpClient)
+		}
 	}
 	return n.clients[name]
 }

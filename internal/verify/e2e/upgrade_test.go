@@ -23,6 +23,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
@@ -157,6 +158,9 @@ func checkStoredNetwork(t *testing.T, release uint8) {
 	n := newNetwork(t)
 	rows := n.upgradeStoredNetwork(release)
 	n.expectStoredNetworkWhole(rows)
+	migrated, err := credential.Read(filepath.Join(n.directory, "credential.pem"))
+	require.NoError(t, err)
+	require.False(t, migrated.IsRotating() || migrated.GetHolder().HasRole(credential.Operator), "the hosts' credential is still an operator's")
 
 	// The chain passes snapshots, and a new archive node syncs from one and backfills release 1's blocks.
 	n.runReplay(100, "2s")

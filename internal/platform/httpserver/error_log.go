@@ -1,4 +1,4 @@
-package agent
+package httpserver
 
 import (
 	"bytes"
@@ -9,9 +9,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// newErrorLog returns the log of the HTTP server's own errors. Anybody can cause a failed handshake, so
+// NewErrorLog returns the log of the HTTP server's own errors. Anybody can cause a failed handshake, so
 // it keeps one line a second after a burst of ten.
-func newErrorLog(logger *slog.Logger) *log.Logger {
+func NewErrorLog(logger *slog.Logger) *log.Logger {
 	return log.New(limitedLogWriter{logger, rate.NewLimiter(rate.Every(time.Second), 10)}, "", 0)
 }
 
