@@ -29,13 +29,15 @@ const forcedCatchUpTimeout = 3 * time.Second
 type rollout struct {
 	plan.Rollout
 	network *apply.Executor
+	// downLimit is the Rollout.GetDownLimit of the present batch, and pendingCount the number of nodes that were pending before it.
+	downLimit, pendingCount int
 	// lastView is the newest observation of the whole network in a wait.
 	lastView observe.View
 }
 
 // Restart restarts the selected nodes in batches, and returns those that it restarted. Each batch
-// begins when the network can spare it, and ends when its nodes vote and serve, apart from a few
-// stragglers of a large one. Nodes that do not vote go first.
+// begins when the network can spare it, and ends when its nodes vote and serve. Large ones overlap
+// instead: the next is prepared meanwhile, and takes the room that the earlier nodes have left. Nodes that do not vote go first.
 // With a release, each batch must also accept new blocks, or the error matches
 // ErrDiverged, ErrDisagreement or ErrNoProgress. Only a rollback continues through a disagreement.
 //
@@ -136,10 +138,10 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 		if err := r.waitForJoins(ctx); err != nil {
 			return restarted, err
 		}
-		var pendingCount, nodeCount int
+		var nodeCount int
 		var unproven []string
 		batch, err := r.network.ReserveNodes(ctx, kind, func(current inventory.Inventory) ([]string, error) {
-			pendingCount, nodeCount = len(current.Filter(r.IsPending)), len(current.Filter(inventory.NodeStatus.IsPresent))
+			r.downLimit, r.pendingCount, nodeCount = r.GetDownLimit(current), len(current.Filter(r.IsPending)), len(current.Filter(inventory.NodeStatus.IsPresent))
 			batch, err := r.ChooseBatch(current)
 			if unproven = r.ListUnprovenNodes(current, batch); len(unproven) > 0 {
 				return nil, err
@@ -159,32 +161,48 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			}
 			continue
 		} else if len(batch) == 0 {
-			stragglers := r.Stragglers
-			if err := r.waitUntilVoting(ctx, nil); err != nil {
-				return restarted, err
-			}
-			return restarted, r.waitForBlocks(ctx, stragglers, 1)
+			return restarted, r.finishBatch(ctx, nil, 0, false)
 		}
-		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), pendingCount-len(batch))
 		done, err := r.restartBatch(ctx, batch)
+		if err == nil {
+			err = r.followBatch(ctx, done, len(restarted) == 0 || plan.IsLargeBatch(len(done), nodeCount))
+		}
 		r.network.ReleaseNodes(ctx, batch, kind)
 		if restarted = collections.AppendAllUnique(restarted, done); plan.IsPolicyRefusal(err) {
 			// Another command has changed a node since the decision, which is therefore made again.
 			clock.Sleep(ctx, rand.N(apply.MaxRetryDelay))
-			continue
 		} else if err != nil {
 			return restarted, err
 		}
-		if len(restarted) == len(done) || plan.IsLargeBatch(len(batch), nodeCount) {
-			err = r.waitForDigestChecks(ctx, r.excludeStragglers(done))
-		} else {
-			// A start executes the blocks since a proven snapshot again, so these nodes have checked their digests already.
-			err = r.waitForBlocks(ctx, r.excludeStragglers(done), 1)
-		}
-		if err != nil {
-			return restarted, err
-		}
 	}
+}
+
+// followBatch returns when the next batch may be prepared.
+func (r *rollout) followBatch(ctx context.Context, restarted []string, needsDigestChecks bool) error {
+	switch {
+	case r.Force:
+		return r.network.WaitForEach(ctx, "start", restarted, func(status inventory.NodeStatus) bool { return status.Detail != nil || !status.IsPresent() })
+	case !r.AllowsOverlap(r.downLimit):
+		return r.finishBatch(ctx, restarted, 0, needsDigestChecks)
+	case r.Release != "" && needsDigestChecks:
+		return r.finishBatch(ctx, restarted, len(restarted)/5, true)
+	case len(restarted) == 0:
+		return r.finishBatch(ctx, nil, min(r.downLimit/2, max(0, len(r.Stragglers)-1)), false)
+	}
+	r.Stragglers = append(r.Stragglers, restarted...)
+	return nil
+}
+
+// finishBatch waits until batch and the stragglers vote, apart from maxStragglerCount, and have accepted a new block. A start
+// executes the blocks since a proven snapshot again, so even without needsDigestChecks a node has checked those digests.
+func (r *rollout) finishBatch(ctx context.Context, batch []string, maxStragglerCount int, needsDigestChecks bool) error {
+	names := slices.Concat(r.Stragglers, batch)
+	if err := r.waitUntilVoting(ctx, names, maxStragglerCount); err != nil {
+		return err
+	} else if needsDigestChecks {
+		return r.waitForDigestChecks(ctx, r.excludeStragglers(names))
+	}
+	return r.waitForBlocks(ctx, r.excludeStragglers(names), 1)
 }
 
 // waitForJoins waits until the nodes that other commands are creating on another release are in the inventory.
@@ -218,6 +236,10 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 		return nil, err
 	}
 	restart := func(ctx context.Context) (err error) {
+		if batch, err = r.waitForRoom(ctx, batch); err != nil || len(batch) == 0 {
+			return err
+		}
+		r.network.ReportProgress("restarting %s; %d left", inventory.FormatNames(batch), r.pendingCount-len(batch))
 		restarted, err = r.network.RestartNodes(ctx, host.ActionRequest{Names: batch, Release: r.Release}, resync)
 		return err
 	}
@@ -228,33 +250,25 @@ func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted [
 		err = r.network.RunAnnouncedResync(ctx, batch, restart)
 	default:
 		err = r.network.RunAnnouncedStop(ctx, batch, func(current inventory.Inventory, names []string) error {
+			r.lastView = observe.NewView(current)
 			return cmp.Or(r.CheckAgreement(current), r.CheckStop(current, names))
 		}, restart)
 	}
 	for _, name := range restarted {
 		r.IsDone[name] = true
 	}
-	switch {
-	case err != nil:
-		return restarted, err
-	case r.Force:
-		return restarted, r.network.WaitForEach(ctx, "start", batch, func(status inventory.NodeStatus) bool { return status.Detail != nil || !status.IsPresent() })
-	}
-	return restarted, r.waitUntilVoting(ctx, batch)
+	return restarted, err
 }
 
-// waitUntilVoting is Network.WaitUntilVoting for batch and the earlier stragglers, with the errors of CheckAgreement. It
-// leaves the stragglers that the plan allows, and ends early if a rollback must move more nodes before any can serve.
-func (r *rollout) waitUntilVoting(ctx context.Context, batch []string) error {
-	names, maxStragglerCount := slices.Concat(r.Stragglers, batch), r.CountAllowedStragglers(len(batch))
+// waitUntilVoting is Network.WaitUntilVoting with the errors of CheckAgreement. It leaves up to maxStragglerCount
+// of names as the stragglers, and ends early if a rollback must move more nodes before any can serve.
+func (r *rollout) waitUntilVoting(ctx context.Context, names []string, maxStragglerCount int) error {
 	if len(names) == 0 {
 		return nil
 	}
 	r.Stragglers = nil
 	listAwaited := func(nodes []inventory.NodeStatus) ([]inventory.NodeStatus, error) {
-		starting := collections.Filter(nodes, func(status inventory.NodeStatus) bool {
-			return !status.IsVotingAndServing() && !plan.HasFailed(status) && !status.HostUnreachable
-		})
+		starting := collections.Filter(nodes, isStarting)
 		if len(starting) > maxStragglerCount {
 			return starting, nil
 		}
@@ -307,7 +321,7 @@ func (r *rollout) checkCompletion(ctx context.Context) error {
 	}
 	return r.waitUntilVoting(ctx, inventory.ListNames(current.Filter(func(status inventory.NodeStatus) bool {
 		return r.IsSelected[status.Name] && status.State == inventory.Active
-	})))
+	})), 0)
 }
 
 // waitForLastCatchUp gives the nodes of a forced restart up to forcedCatchUpTimeout to catch up, so that

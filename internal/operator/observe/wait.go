@@ -71,11 +71,16 @@ type View struct {
 	observedAt time.Time
 }
 
+// NewView returns the View of an inventory that has just been collected.
+func NewView(current inventory.Inventory) View {
+	return View{Observation{Inventory: current}, time.Now()}
+}
+
 // WaitUntilViewed is WaitUntilObserved for all nodes. In a large network, it polls the named ones as often as their
-// number allows, and takes the others from view, which it renews after two of its poll intervals. So check must reserve no node.
+// number allows, and takes the others from view, which it renews after four of its poll intervals. So check must reserve no node.
 func (o *Observer) WaitUntilViewed(ctx context.Context, goal string, names []string, view *View, check func(Observation) ([]inventory.NodeStatus, error)) error {
 	return o.pollUntil(ctx, goal, o.ProgressTimeout, check, func() (_ Observation, _ int, err error) {
-		if lifetime := 2 * time.Duration(len(view.Nodes)) * pollIntervalPerNode; lifetime <= MinPollInterval || time.Since(view.observedAt) >= lifetime {
+		if lifetime := 4 * time.Duration(len(view.Nodes)) * pollIntervalPerNode; lifetime <= MinPollInterval || time.Since(view.observedAt) >= lifetime {
 			view.Observation, err = o.ObserveNodes(ctx, nil, DecisionLimits)
 			view.observedAt = time.Now()
 			return view.Observation, len(names), err

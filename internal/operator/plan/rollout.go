@@ -24,8 +24,10 @@ const (
 	// By default, a batch brings the nodes that do not vote to defaultDownShare, which leaves room for faults below
 	// the 20% that may be down without delaying transfers. Other faults shrink it no further than minBatchShare.
 	defaultDownShare, minBatchShare = 0.15, 0.1
-	// From minSharedBatchSize on, a batch may leave stragglers, and include archive nodes.
-	minSharedBatchSize = 10
+	// From minOverlappingBatchSize on, batches overlap.
+	minOverlappingBatchSize = 10
+	// In overlapping batches, nodes that do not vote go first only if they are over minIdleShare of the network.
+	minIdleShare = 0.05
 )
 
 // IsLargeBatch reports whether a batch exceeds the default share of the network, as each does in a small one.
@@ -72,18 +74,36 @@ type Rollout struct {
 	HasEvidence bool
 	// MovedAtHeights has the accepted height at which the rollout chose each node that had another release.
 	MovedAtHeights map[string]uint64
-	// Stragglers are the restarted nodes that did not vote yet when their batch ended. They count against the next one.
+	// Stragglers are the restarted nodes that have not been seen to vote yet.
 	Stragglers []string
 }
 
-// CountAllowedStragglers returns how many nodes may still be starting when a batch of batchSize ends: a fifth of a
-// large one, since the slowest of many nodes takes several times the usual. A release's first batch has none.
-func (r *Rollout) CountAllowedStragglers(batchSize int) int {
-	const stragglerDivisor = 5
-	if batchSize < minSharedBatchSize || len(r.IsDone) == 0 || r.Resync || r.IsRollback || r.Release != "" && !r.HasEvidence {
-		return 0
+// GetDownLimit returns how many of the rollout's nodes may be down at once.
+func (r *Rollout) GetDownLimit(current inventory.Inventory) int {
+	if r.BatchSize > 0 {
+		return r.BatchSize
 	}
-	return batchSize / stragglerDivisor
+	present, isStraggler := current.Filter(inventory.NodeStatus.IsPresent), collections.BuildSet(r.Stragglers)
+	otherCount := len(collections.Filter(present, func(status inventory.NodeStatus) bool {
+		return !isStraggler[status.Name] && (!status.IsCastingVotes() || status.Reserved != "")
+	}))
+	return max(1, int(defaultDownShare*float64(len(present)))-otherCount, int(minBatchShare*float64(len(present))))
+}
+
+// AllowsOverlap reports whether a batch may begin while earlier nodes still start, within downLimit. The slowest of many
+// nodes takes several times the usual, and the checks of a large network take as long as a start.
+func (r *Rollout) AllowsOverlap(downLimit int) bool {
+	return downLimit >= minOverlappingBatchSize && !r.Force && !r.Resync && !r.IsRollback
+}
+
+// AdmitNodes returns the part of batch that may stop while starting is down: within downLimit, and no archive node beside another.
+func AdmitNodes(current inventory.Inventory, batch []string, starting []inventory.NodeStatus, downLimit int) []string {
+	isArchive := func(status inventory.NodeStatus) bool { return status.Archive }
+	if slices.ContainsFunc(starting, isArchive) {
+		archives := collections.BuildSet(inventory.ListNames(current.Filter(isArchive)))
+		batch = collections.Filter(batch, func(name string) bool { return !archives[name] })
+	}
+	return batch[:max(0, min(len(batch), downLimit-len(starting)))]
 }
 
 func (o RestartOptions) ClassifyNode(status inventory.NodeStatus) Applicability {
@@ -125,8 +145,12 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 	// last, because their history is the hardest to replace.
 	const idleRank, voterRank, archiveRank = 0, 1, 2
 	isHalted := r.mayResumeHaltedChain(current)
+	batchSize, presentCount := r.GetDownLimit(current), len(current.Filter(inventory.NodeStatus.IsPresent))
+	// A large network always has a few nodes that lag, and a batch of their own would take as long as a full one.
+	idleCount := len(collections.Filter(batch, func(status inventory.NodeStatus) bool { return !status.IsCastingVotes() }))
+	isIdleFirst := !r.AllowsOverlap(batchSize) || float64(idleCount) > minIdleShare*float64(presentCount)
 	rankNode := func(status inventory.NodeStatus) int {
-		if isNeeded := status.IsCastingVotes() && !isHalted; status.Archive && (isNeeded || r.Resync) {
+		if isNeeded := (status.IsCastingVotes() || !isIdleFirst) && !isHalted; status.Archive && (isNeeded || r.Resync) {
 			return archiveRank
 		} else if isNeeded {
 			return voterRank
@@ -137,7 +161,7 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 	listRank := func(rank int) []inventory.NodeStatus {
 		return collections.Filter(batch, func(status inventory.NodeStatus) bool { return rankNode(status) == rank })
 	}
-	names, batchSize := inventory.ListNames(r.spreadOverHosts(current, listRank(rank))), r.computeBatchSize(current)
+	names := inventory.ListNames(r.spreadOverHosts(current, listRank(rank)))
 	maxArchiveCount := max(1, len(current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsServing() }))/2)
 	switch {
 	case rank == idleRank:
@@ -146,10 +170,10 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 		batchSize = 1
 	case rank == archiveRank && !r.Force:
 		batchSize = min(batchSize, maxArchiveCount)
-	case rank == voterRank && !r.Resync && !r.Force && batchSize >= minSharedBatchSize && len(r.IsDone) > 0:
-		// Batches of their own would take as long as those of hundreds of other nodes, so archive nodes join the last ones.
+	case rank == voterRank && r.AllowsOverlap(batchSize) && len(r.IsDone) > 0:
+		// For the same reason, archive nodes join the last batches, with one batch to spare.
 		archives, batchCount := listRank(archiveRank), (len(batch)+batchSize-1)/batchSize
-		if len(archives) > (batchCount-1)*maxArchiveCount && !slices.ContainsFunc(current.Nodes, isArchiveOutOfService) {
+		if len(archives) > (batchCount-2)*maxArchiveCount && !slices.ContainsFunc(current.Nodes, r.isArchiveOutOfService) {
 			names = append(inventory.ListNames(archives[:min(len(archives), maxArchiveCount)]), names...)
 		}
 	}
@@ -162,17 +186,9 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 	return names, r.CheckStop(current, names)
 }
 
-func isArchiveOutOfService(status inventory.NodeStatus) bool {
-	return status.Archive && status.IsPresent() && (!status.IsServing() || status.Reserved != "" || status.DeletionAnnounced)
-}
-
-func (r *Rollout) computeBatchSize(current inventory.Inventory) int {
-	if r.BatchSize > 0 {
-		return max(1, r.BatchSize-len(r.Stragglers))
-	}
-	present := current.Filter(inventory.NodeStatus.IsPresent)
-	downCount := len(collections.Filter(present, func(status inventory.NodeStatus) bool { return !status.IsCastingVotes() || status.Reserved != "" }))
-	return max(1, int(defaultDownShare*float64(len(present)))-downCount, int(minBatchShare*float64(len(present)))-len(r.Stragglers))
+// isArchiveOutOfService leaves the stragglers to AdmitNodes.
+func (r *Rollout) isArchiveOutOfService(status inventory.NodeStatus) bool {
+	return status.Archive && status.IsPresent() && !slices.Contains(r.Stragglers, status.Name) && (!status.IsServing() || status.Reserved != "" || status.DeletionAnnounced)
 }
 
 // spreadOverHosts orders nodes so that each host has one before any has two, counting its stragglers, since a start takes

@@ -43,7 +43,7 @@ func TestBatchesTakeOneNodeOfAHostAndOneArchiveNodeLate(t *testing.T) {
 		}
 		archiveCounts = append(archiveCounts, archiveCount)
 	}
-	require.Equal(t, []int{0, 0, 0, 0, 1, 1, 1}, archiveCounts)
+	require.Equal(t, []int{0, 0, 0, 1, 1, 1, 0}, archiveCounts)
 }
 
 func TestDefaultBatchShrinksByTheNodesThatAreDown(t *testing.T) {
@@ -67,5 +67,19 @@ func TestArchiveNodeWaitsForOneThatIsStillStarting(t *testing.T) {
 	rollout.Stragglers, current.Nodes[0].Detail, current.Nodes[0].Health = []string{"n0"}, nil, client.HealthCatchingUp
 	names, err := rollout.ChooseBatch(current)
 	require.NoError(t, err)
-	require.ElementsMatch(t, inventory.ListNames(current.Nodes[3:20]), names)
+	require.Contains(t, AdmitNodes(current, names, nil, 30), "n1")
+	require.ElementsMatch(t, inventory.ListNames(current.Nodes[3:20]), AdmitNodes(current, names, current.Nodes[:1], 30))
+	require.Len(t, AdmitNodes(current, names, current.Nodes[20:45], 30), 5)
+}
+
+func TestFewLaggingNodesGetNoBatchOfTheirOwn(t *testing.T) {
+	for laggingCount, expected := range map[int]int{3: 27, 11: 11} {
+		current, rollout := buildDenseNetwork(200)
+		for index := range laggingCount {
+			current.Nodes[100+index].Detail.Voting = false
+		}
+		names, err := rollout.ChooseBatch(current)
+		require.NoError(t, err)
+		require.Len(t, names, expected)
+	}
 }
