@@ -32,6 +32,9 @@ func (o Outcome) UsesNonce() bool {
 	return o == Accepted || o == InsufficientFunds || AccountLimit <= o && o <= MaxOutcome
 }
 
+// IsFinal reports whether an accepted block can have this outcome.
+func (o Outcome) IsFinal() bool { return Accepted <= o && o <= MaxOutcome && o != NonceWaiting }
+
 // ExecutedBlock is a block with the outcome of each of its transfers.
 type ExecutedBlock struct {
 	*Block

@@ -146,7 +146,7 @@ func checkStatementReply(request, reply chain.Statement) error {
 	isValid, next := reply.Account == request.Account && reply.LastHeight == request.LastHeight && reply.Limit == request.Limit, request.Next
 	for _, entry := range reply.Entries {
 		isValid = isValid && (entry.From == request.Account || entry.GetReceiver(entry.OpenedAccount) == request.Account) && !entry.IsBefore(next) &&
-			(entry.Outcome.UsesNonce() || entry.Outcome == chain.NonceUsed || entry.Outcome == chain.NonceExpired)
+			entry.Outcome.IsFinal()
 		next = chain.Location{Height: entry.Height, Index: entry.Index + 1}
 	}
 	if !isValid || reply.Next.IsBefore(next) || (chain.Location{Height: request.LastHeight + 1}).IsBefore(reply.Next) {

@@ -43,7 +43,7 @@ func validateOutcomes(block chain.ExecutedBlock) error {
 		return err
 	}
 	for index, outcome := range block.Outcomes {
-		if outcome < chain.Accepted || outcome > chain.NonceExpired {
+		if !outcome.IsFinal() {
 			return fmt.Errorf("transfer %d at height %d has unknown outcome %d", index, block.Height, outcome)
 		}
 	}
