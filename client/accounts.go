@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"iter"
 	"net/url"
 	"strconv"
@@ -92,19 +91,38 @@ type AccountChange struct {
 // AccountChangePage is consecutive account changes up to AcceptedHeight, in the chain's order.
 type AccountChangePage struct {
 	Changes        []AccountChange `json:"changes"`
+	Next           int             `json:"next" doc:"Pass it as from, on any node, to get the following changes."`
 	HasMore        bool            `json:"has_more"`
 	AcceptedHeight uint64          `json:"accepted_height"`
 	ChainView
 }
 
-// ListAccountChanges yields every accepted opening and key replacement, oldest first. Every node has them all, whatever
-// history it keeps. An error is the last value.
-func (c *Client) ListAccountChanges(ctx context.Context) iter.Seq2[AccountChange, error] {
+// AccountChangeFilter selects the account changes that match each field which is not zero.
+type AccountChangeFilter struct {
+	Kind      string
+	PublicKey PublicKey
+}
+
+// GetAccountChanges returns the first page of account changes if from is 0, and otherwise the one after the page with that
+// Next. Every node has all accepted openings and key replacements, whatever history it keeps.
+func (c *Client) GetAccountChanges(ctx context.Context, filter AccountChangeFilter, from int) (AccountChangePage, error) {
+	query := url.Values{"from": {strconv.Itoa(from)}}
+	if filter.Kind != "" {
+		query.Set("kind", filter.Kind)
+	}
+	if !filter.PublicKey.IsZero() {
+		query.Set("public_key", filter.PublicKey.String())
+	}
+	return getJSON[AccountChangePage](ctx, c, "/v1/account-changes", query)
+}
+
+// ListAccountChanges yields the changes of all pages, oldest first. An error is the last value.
+func (c *Client) ListAccountChanges(ctx context.Context, filter AccountChangeFilter) iter.Seq2[AccountChange, error] {
 	return func(yield func(AccountChange, error) bool) {
-		for count, hasMore := 0, true; hasMore; {
-			page, err := getJSON[AccountChangePage](ctx, c, "/v1/account-changes", url.Values{"from": {strconv.Itoa(count)}, "limit": {"10000"}})
-			if err != nil {
-				yield(AccountChange{}, fmt.Errorf("list the account changes: %w", err))
+		for page := (AccountChangePage{HasMore: true}); page.HasMore; {
+			var err error
+			if page, err = c.GetAccountChanges(ctx, filter, page.Next); err != nil {
+				yield(AccountChange{}, err)
 				return
 			}
 			for _, change := range page.Changes {
@@ -112,7 +130,6 @@ func (c *Client) ListAccountChanges(ctx context.Context) iter.Seq2[AccountChange
 					return
 				}
 			}
-			count, hasMore = count+len(page.Changes), page.HasMore
 		}
 	}
 }

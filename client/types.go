@@ -67,7 +67,7 @@ type BlockTransfer struct {
 	Reason string `json:"reason,omitempty" enum:"insufficient_funds,nonce_conflict,nonce_expired,account_limit,key_pending,key_reused,key_limit"`
 	// Signature is set only by GetSignedBlock.
 	Signature *Signature `json:"signature,omitempty" doc:"Present only with signatures=true."`
-	SenderKey PublicKey  `json:"sender_key,omitzero" doc:"With signatures=true, the key that verifies the signature, unless it is the sender's genesis key."`
+	SenderKey PublicKey  `json:"sender_key,omitzero" doc:"The key that verifies the signature, unless it is the sender's genesis key."`
 }
 
 // RosterChange is a block's request to change the roster. Execution ignores a stale one.

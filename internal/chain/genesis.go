@@ -45,12 +45,14 @@ func (a Accounts) SetAccount(index uint32, publicKey [32]byte, openingBalance ui
 
 // Genesis describes a network. Its hash, over the bytes of its JSON encoding, identifies the network.
 type Genesis struct {
-	Version      int         `json:"version"`
-	Parameters   Parameters  `json:"parameters"`
-	AccountCount int         `json:"account_count"`
-	AccountsHash Hash        `json:"accounts_hash"`
-	Supply       uint64      `json:"supply,string"`
-	Validators   []Validator `json:"validators"`
+	Version      int        `json:"version"`
+	Parameters   Parameters `json:"parameters"`
+	AccountCount int        `json:"account_count"`
+	AccountsHash Hash       `json:"accounts_hash"`
+	// ExternalAccounts lists, as ranges, the accounts whose private keys the operator has never had. No rule reads it.
+	ExternalAccounts string      `json:"external_accounts,omitempty"`
+	Supply           uint64      `json:"supply,string"`
+	Validators       []Validator `json:"validators"`
 
 	Hash    Hash `json:"-"`
 	encoded []byte
@@ -58,8 +60,13 @@ type Genesis struct {
 
 // NewGenesis builds and validates a genesis. The validators' random IDs make its hash unique.
 func NewGenesis(parameters Parameters, accounts Accounts, validators []Validator) (*Genesis, error) {
+	return NewGenesisWithExternalAccounts(parameters, accounts, validators, "")
+}
+
+// NewGenesisWithExternalAccounts is NewGenesis with Genesis.ExternalAccounts.
+func NewGenesisWithExternalAccounts(parameters Parameters, accounts Accounts, validators []Validator, externalAccounts string) (*Genesis, error) {
 	genesis := Genesis{
-		Version: genesisVersion, Parameters: parameters, Validators: validators,
+		Version: genesisVersion, ExternalAccounts: externalAccounts, Parameters: parameters, Validators: validators,
 		AccountCount: accounts.Count(), AccountsHash: ComputeHash(accounts),
 	}
 	for index := range uint32(accounts.Count()) {

@@ -92,7 +92,7 @@ func newLedgerCommand(app *application) *cobra.Command {
 			if *listsTransfers {
 				summary, err = reconcile.ExportTransfers(ctx, ledger, mapping, arguments[0], *fromHeight, *height)
 			} else {
-				summary, err = reconcile.ExportBalances(ctx, ledger, mapping, arguments[0], *height)
+				summary, err = exportBalances(ctx, app, ledger, mapping, arguments[0], *height)
 			}
 			if errors.Is(err, ledgerclient.ErrPruned) {
 				return fmt.Errorf("%w; start an archive node, or choose later heights", err)
@@ -105,4 +105,16 @@ func newLedgerCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "ledger", Short: "Export the balances or the transfers"}
 	command.AddCommand(export)
 	return command
+}
+
+func exportBalances(ctx context.Context, app *application, ledger *ledgerclient.Client, mapping *customers.Mapping, path string, height uint64) (reconcile.ExportSummary, error) {
+	network, err := app.openNetwork()
+	if err != nil {
+		return reconcile.ExportSummary{}, err
+	}
+	publicKeys, err := network.ReadExternalKeys(ledger.Genesis)
+	if err != nil {
+		return reconcile.ExportSummary{}, err
+	}
+	return reconcile.ExportBalances(ctx, ledger, mapping, publicKeys, path, height)
 }

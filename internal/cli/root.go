@@ -39,6 +39,7 @@ var commandGroups = []struct {
 		newReconcileCommand,
 		newExplainCommand,
 		newTransferCommand,
+		newAccountCommand,
 		newBalanceCommand,
 		newStatementCommand,
 		newAcknowledgeCommand,

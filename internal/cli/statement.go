@@ -35,7 +35,7 @@ with which --after resumes. With --follow it waits for new blocks, and --json pr
 		} else if query.MaxCount < 0 {
 			return newUsageError("--limit %d must be at least 1", query.MaxCount)
 		}
-		network, accounts, err := openAccounts(app, arguments)
+		network, accounts, err := openAccounts(app, command, arguments)
 		if err != nil {
 			return err
 		}
@@ -111,6 +111,9 @@ func (p *statementPrinter) formatRow(account uint32, transfer client.StatementTr
 	}
 	if transfer.Reason != "" {
 		status += ": " + transfer.Reason
+	}
+	if transfer.Kind != "" {
+		status += fmt.Sprintf(" (%s, key %s)", transfer.Kind, transfer.PublicKey)
 	}
 	return fmt.Sprintf(statementRowFormat, transfer.Height, direction, counterparty, cmp.Or(p.mapping.FormatAmount(transfer.Amount), fmt.Sprint(transfer.Amount)), transfer.Nonce, status)
 }

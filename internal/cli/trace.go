@@ -178,9 +178,11 @@ func createWithBalances(ctx context.Context, command *cobra.Command, network *ap
 	}
 	return customers.Update(ctx, network.GetDirectory(), func(mapping *customers.Mapping) (err error) {
 		mapping.ClientAccounts = options.ClientAccounts
-		if options.Balances, err = trace.ReadOpeningBalances(path, mapping); err != nil {
+		accounts, err := trace.ReadOpeningBalances(path, mapping)
+		if err != nil {
 			return newUsageError("--balances: %w", err)
 		}
+		options.Balances, options.PublicKeys = accounts.Balances, accounts.PublicKeys
 		if count := len(mapping.Names); count > 0 && options.AccountCount == 0 && network.CheckExists() != nil {
 			options.AccountCount = max(len(options.Balances), customers.AddSpareAccounts(count, cluster.DefaultAccountCount))
 		}

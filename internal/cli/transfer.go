@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -15,12 +16,13 @@ import (
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 const accountCommandTimeout = 30 * time.Second
 
 func newTransferCommand(app *application) *cobra.Command {
-	var from, to, amount, nonce, reference string
+	var from, to, amount string
 	command := &cobra.Command{
 		Use:   "transfer --from A --to B --amount N [--nonce N] [--reference N]",
 		Short: "Sign and send one transfer, and wait for its answer",
@@ -33,8 +35,7 @@ func newTransferCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&from, "from", "", "the paying `account`: an index or a customer's name")
 	command.Flags().StringVar(&to, "to", "", "the receiving `account`: an index or a customer's name")
 	command.Flags().StringVar(&amount, "amount", "", "`integer` number of minor units")
-	command.Flags().StringVar(&nonce, "nonce", "", "single-use `integer` of the paying account (default: an unused one)")
-	command.Flags().StringVar(&reference, "reference", "", "signed `integer` that distinguishes this payment from equal ones (default: a random one; with --nonce, that of an equal payment, or none)")
+	sender := addSenderFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if from == "" || to == "" || amount == "" {
 			return newUsageError("--from, --to and --amount are required")
@@ -43,50 +44,92 @@ func newTransferCommand(app *application) *cobra.Command {
 		if payment.Amount, err = parseDecimalArgument("--amount", amount); err != nil {
 			return err
 		}
-		hasNonce := command.Flags().Changed("nonce")
-		if hasNonce {
-			if payment.Nonce, err = parseDecimalArgument("--nonce", nonce); err != nil {
-				return err
-			}
-		}
-		hasReference := command.Flags().Changed("reference")
-		if hasReference {
-			if payment.Reference, err = parseDecimalArgument("--reference", reference); err != nil {
-				return err
-			} else if payment.Reference == 0 && !hasNonce {
-				return newUsageError("--reference 0 needs --nonce: without a reference, a new payment can merge with another client's equal one")
-			}
-		}
-		network, accounts, err := openAccounts(app, []string{from, to})
-		if err != nil {
-			return err
-		}
-		payment.From, payment.To = accounts[0], accounts[1]
-		ctx, cancel := app.applyTimeout(command, accountCommandTimeout)
-		defer cancel()
-		ledger, err := app.openLedger(network)
-		if err != nil {
-			return err
-		}
-		send := ledger.SendNewPayment
-		if hasNonce && hasReference {
-			send = ledger.SendPayment
-		} else if hasNonce {
-			send = ledger.RepeatPayment
-		}
-		receipt, err := send(ctx, payment)
-		if receipt == nil {
-			return err
-		} else if err != nil {
-			app.reportProgress("warning: %v", err)
-		}
-		text := fmt.Sprintf("%s: %s, height %d\nid %s\n", receipt.Status, chain.Payment(receipt.Payment).Describe(), receipt.Height, receipt.ID)
-		if err := app.printResult(receipt, text); err != nil {
-			return err
-		}
-		return checkReceipt(ctx, receipt)
+		return sender.sendPayment(app, command, payment, from, to)
 	}
 	return command
+}
+
+// senderFlags are those of every command that signs one transaction.
+type senderFlags struct{ nonce, reference, keyPath string }
+
+func addSenderFlags(command *cobra.Command) *senderFlags {
+	f := &senderFlags{}
+	command.Flags().StringVar(&f.nonce, "nonce", "", "single-use `integer` of the paying account (default: an unused one)")
+	command.Flags().StringVar(&f.reference, "reference", "", "signed `integer` that distinguishes this payment from equal ones (default: a random one; with --nonce, that of an equal payment, or none)")
+	command.Flags().StringVar(&f.keyPath, "key-file", "", "`file` with the paying account's secret seed, as 64 hexadecimal digits (default: the key that the directory derives)")
+	return f
+}
+
+// sendPayment completes payment with the flags, its sender and, if given, its receiver. It sends it and prints its receipt.
+func (f *senderFlags) sendPayment(app *application, command *cobra.Command, payment chain.Payment, accountNames ...string) (err error) {
+	hasNonce := command.Flags().Changed("nonce")
+	if hasNonce {
+		if payment.Nonce, err = parseDecimalArgument("--nonce", f.nonce); err != nil {
+			return err
+		}
+	}
+	hasReference := command.Flags().Changed("reference")
+	if hasReference {
+		if payment.Reference, err = parseDecimalArgument("--reference", f.reference); err != nil {
+			return err
+		} else if payment.Reference == 0 && !hasNonce {
+			return newUsageError("--reference 0 needs --nonce: without a reference, a new payment can merge with another client's equal one")
+		}
+	}
+	network, accounts, err := openAccounts(app, command, accountNames)
+	if err != nil {
+		return err
+	}
+	if payment.From = accounts[0]; len(accounts) > 1 {
+		payment.To = accounts[1]
+	}
+	ctx, cancel := app.applyTimeout(command, accountCommandTimeout)
+	defer cancel()
+	ledger, err := app.openLedger(network)
+	if err != nil {
+		return err
+	} else if err := f.chooseKey(ledger, payment.From); err != nil {
+		return err
+	}
+	send := ledger.SendNewPayment
+	if hasNonce && hasReference {
+		send = ledger.SendPayment
+	} else if hasNonce {
+		send = ledger.RepeatPayment
+	}
+	receipt, err := send(ctx, payment)
+	if client.HasCode(err, client.CodeKeyReplaced) || client.HasCode(err, client.CodeBadSignature) {
+		return fmt.Errorf("%w; pass the key in force with --key-file", err)
+	} else if receipt == nil {
+		return err
+	} else if err == nil && receipt.KeyHeight != 0 {
+		err = ledger.WaitForKey(ctx, payment.From, receipt.KeyHeight)
+	}
+	if err != nil {
+		app.reportProgress("warning: %v", err)
+	}
+	text := fmt.Sprintf("%s: %s, height %d\nid %s\n", receipt.Status, chain.Payment(receipt.Payment).Describe(), receipt.Height, receipt.ID)
+	if err := app.printResult(receipt, text+describeKeyChange(receipt.Result)); err != nil {
+		return err
+	}
+	return checkReceipt(ctx, receipt)
+}
+
+// chooseKey makes ledger sign for account with the key of --key-file, or checks that the directory derives a key for it.
+func (f *senderFlags) chooseKey(ledger *ledgerclient.Client, account uint32) error {
+	if f.keyPath != "" {
+		key, err := readKeyFile(f.keyPath)
+		if err != nil {
+			return newUsageError("--key-file: %w", err)
+		}
+		ledger.UseKey(account, key)
+		return nil
+	}
+	derived, err := spec.ListDerivedAccounts(ledger.Genesis)
+	if err == nil && !derived.Contains(account) {
+		return newUsageError("account %d: %w; pass it with --key-file", account, ledgerclient.ErrKeyNotHeld)
+	}
+	return err
 }
 
 func checkReceipt(ctx context.Context, receipt *ledgerclient.Receipt) error {
@@ -101,7 +144,7 @@ func checkReceipt(ctx context.Context, receipt *ledgerclient.Receipt) error {
 	case receipt.WinnerID != "":
 		return fmt.Errorf("rejected with %s: transfer %s used nonce %d", receipt.Reason, receipt.WinnerID, receipt.Nonce)
 	}
-	return fmt.Errorf("rejected with %s", receipt.Reason)
+	return fmt.Errorf("rejected with %s", strings.TrimSuffix(receipt.Reason+": "+receipt.Message, ": "))
 }
 
 func newBalanceCommand(app *application) *cobra.Command {
@@ -111,7 +154,7 @@ func newBalanceCommand(app *application) *cobra.Command {
 		Example: "  snownet balance 2\n  snownet balance \"Müller GmbH\"",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, accounts, err := openAccounts(app, arguments)
+			network, accounts, err := openAccounts(app, command, arguments)
 			if err != nil {
 				return err
 			}
@@ -152,6 +195,9 @@ func (r balanceResult) format() string {
 		balance += " (" + r.DecimalBalance + ")"
 	}
 	text := fmt.Sprintf("%s: balance %s, next nonce %d, at height %d", subject, balance, r.NextNonce, r.AcceptedHeight)
+	if r.NextPublicKey != "" {
+		text += fmt.Sprintf("; key %s is in force from height %d", r.NextPublicKey, r.NextKeyHeight)
+	}
 	if r.Unconfirmed {
 		text += " (unconfirmed: only stalled nodes answer, and a recovery may have replaced their chain)"
 	}
@@ -167,13 +213,13 @@ func (a *application) openLedger(network *apply.Executor) (*ledgerclient.Client,
 	return ledger, err
 }
 
-// openAccounts opens the network and finds its accounts by index or name. No arguments select all accounts.
-func openAccounts(app *application, arguments []string) (*apply.Executor, []uint32, error) {
+// openAccounts opens the network and finds its accounts by index or name.
+func openAccounts(app *application, command *cobra.Command, arguments []string) (*apply.Executor, []uint32, error) {
 	network, err := app.openNetwork()
 	if err != nil {
 		return nil, nil, err
 	}
-	genesis, err := network.GetGenesis()
+	ledger, err := app.openLedger(network)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -181,21 +227,20 @@ func openAccounts(app *application, arguments []string) (*apply.Executor, []uint
 	if err != nil {
 		return nil, nil, err
 	}
+	ctx, cancel := app.applyTimeout(command, accountCommandTimeout)
+	defer cancel()
 	var accounts []uint32
 	for _, argument := range arguments {
 		index, err := findAccount(mapping, argument)
-		if err != nil {
+		if err == nil {
+			err = ledger.CheckAccountExists(ctx, index)
+		}
+		if _, isUnknown := errors.AsType[*ledgerclient.UnknownAccountError](err); isUnknown {
+			return nil, nil, newUsageError("%w", err)
+		} else if err != nil {
 			return nil, nil, err
 		}
-		if index >= uint64(genesis.AccountCount) {
-			return nil, nil, newUsageError("account %d does not exist; indexes run from 0 to %d", index, genesis.AccountCount-1)
-		}
 		accounts = append(accounts, uint32(index))
-	}
-	if len(arguments) == 0 {
-		for index := range uint32(genesis.AccountCount) {
-			accounts = append(accounts, index)
-		}
 	}
 	return network, accounts, nil
 }

@@ -26,20 +26,48 @@ type ExportSummary struct {
 
 func formatInteger[T uint32 | uint64](value T) string { return strconv.FormatUint(uint64(value), 10) }
 
-// ExportBalances writes every account's balance at height, or at the accepted height if that is 0.
-// `up --balances` reads the file.
-func ExportBalances(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, path string, height uint64) (ExportSummary, error) {
-	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.NewPrefix(ledger.Genesis.AccountCount), height)
+// ExportBalances writes every account's balance at height, or at the accepted height if that is 0, and its newest public key
+// unless the directory derives that. publicKeys has those of the genesis. `up --balances` reads the file.
+func ExportBalances(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, publicKeys map[uint32]chain.PublicKey, path string, height uint64) (ExportSummary, error) {
+	balances, height, err := readAllBalances(ctx, ledger, publicKeys, height)
 	if err != nil {
 		return ExportSummary{}, err
 	}
 	return ExportSummary{path, uint64(len(balances)), height}, tabular.ReplaceFile(path, func(records *csv.Writer) error {
-		_ = records.Write([]string{"account", "balance", "name", "decimal_balance"}) // ReplaceFile reports any failed write.
-		for account, balance := range balances {
-			_ = records.Write([]string{strconv.Itoa(account), formatInteger(balance), tabular.EscapeText(mapping.GetName(uint32(account))), mapping.FormatAmount(balance)})
+		_ = records.Write([]string{"account", "balance", "name", "decimal_balance", "public_key"}) // ReplaceFile reports any failed write.
+		for index, balance := range balances {
+			account := uint32(index)
+			_ = records.Write([]string{formatInteger(account), formatInteger(balance), tabular.EscapeText(mapping.GetName(account)), mapping.FormatAmount(balance), publicKeys[account].String()})
 		}
 		return nil
 	})
+}
+
+// readAllBalances is ReadBalancesAt for the accounts that exist at the returned height. It adds the keys up to that to publicKeys.
+func readAllBalances(ctx context.Context, ledger *ledgerclient.Client, publicKeys map[uint32]chain.PublicKey, height uint64) ([]uint64, uint64, error) {
+	count, err := ledger.CountAccounts(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.NewPrefix(count), height)
+	if err != nil {
+		return nil, 0, err
+	}
+	reader, err := ledger.OpenReader(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	reader.MinHeight, count = max(reader.MinHeight, height), ledger.Genesis.AccountCount
+	changes, err := reader.ListAccountChanges(ctx, client.AccountChangeFilter{})
+	for _, change := range changes {
+		if change.Height <= height {
+			publicKeys[change.To], count = change.PublicKey, max(count, int(change.To)+1)
+		}
+	}
+	if err == nil && count > len(balances) { // Accounts were opened after they were counted.
+		return ledger.ReadBalancesAt(ctx, accountset.NewPrefix(count), height)
+	}
+	return balances[:min(count, len(balances))], height, err
 }
 
 // ExportTransfers writes the transfers of the blocks from fromHeight to toHeight, or to the accepted
@@ -55,7 +83,7 @@ func ExportTransfers(ctx context.Context, ledger *ledgerclient.Client, mapping *
 	}
 	err = tabular.ReplaceFile(path, func(records *csv.Writer) error {
 		_ = records.Write([]string{ // The next Write, or ReplaceFile, reports an error.
-			"height", "time", "proposer", "id", "from", "to", "amount", "nonce", "status", "reason", "from_name", "to_name", "decimal_amount", "reference",
+			"height", "time", "proposer", "id", "from", "to", "amount", "nonce", "status", "reason", "from_name", "to_name", "decimal_amount", "reference", "kind", "public_key",
 		})
 		for block, err := range ledger.StreamBlocks(ctx, fromHeight, summary.Height) {
 			if err == nil {
@@ -78,9 +106,10 @@ func writeTransfers(records *csv.Writer, block client.Block, genesisHash chain.H
 	}
 	for _, transfer := range block.Transfers {
 		err := records.Write([]string{
-			formatInteger(block.Height), blockTime, tabular.EscapeText(cmp.Or(block.ProposerName, block.Proposer)), chain.Payment(transfer.Payment).FormatID(genesisHash),
+			formatInteger(block.Height), blockTime, tabular.EscapeText(cmp.Or(block.ProposerName, block.Proposer)), chain.Payment(transfer.GetSignedPayment()).FormatID(genesisHash),
 			formatInteger(transfer.From), formatInteger(transfer.To), formatInteger(transfer.Amount), formatInteger(transfer.Nonce), transfer.Status, transfer.Reason,
 			tabular.EscapeText(mapping.GetName(transfer.From)), tabular.EscapeText(mapping.GetName(transfer.To)), mapping.FormatAmount(transfer.Amount), formatInteger(transfer.Reference),
+			transfer.Kind, transfer.PublicKey.String(),
 		})
 		if err != nil {
 			return err

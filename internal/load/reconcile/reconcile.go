@@ -89,17 +89,21 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	if err := r.resolveReusedPayments(options.ResultsPaths); err != nil {
 		return nil, err
 	}
-	if err := r.checkUncountedFiles(ctx, options.TracePaths, ledger.Genesis.AccountCount); err != nil {
+	if err := r.checkUncountedFiles(ctx, options.TracePaths, ledger.Genesis.GetMaxAccountCount()); err != nil {
 		return nil, err
 	}
 	r.checkCountedFiles()
-	closing, err := readClosingBalances(options.BalancesPath, mapping, ledger.Genesis.AccountCount)
+	closing, err := readClosingBalances(options.BalancesPath, mapping)
 	if err != nil {
 		return nil, err
 	}
 	accounts := slices.AppendSeq(slices.Collect(maps.Keys(r.accounts)), maps.Keys(closing))
 	slices.Sort(accounts)
-	accounts = slices.Compact(accounts)
+	if accounts = slices.Compact(accounts); len(accounts) > 0 {
+		if err := ledger.CheckAccountExists(ctx, uint64(slices.Max(accounts))); err != nil {
+			return nil, fmt.Errorf("%s: %w", cmp.Or(options.BalancesPath, "the results"), err)
+		}
+	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
 	if err != nil {
 		return nil, err
@@ -132,7 +136,7 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 	return &r.report, nil
 }
 
-func readClosingBalances(path string, mapping *customers.Mapping, accountCount int) (map[uint32]uint64, error) {
+func readClosingBalances(path string, mapping *customers.Mapping) (map[uint32]uint64, error) {
 	balances, customerCount := map[uint32]uint64{}, len(mapping.Names)
 	if path == "" {
 		return balances, nil
@@ -140,11 +144,6 @@ func readClosingBalances(path string, mapping *customers.Mapping, accountCount i
 	err := trace.ScanBalances(path, mapping, func(row trace.Balance) { balances[row.Account] = row.MinorUnits })
 	if err == nil && len(mapping.Names) > customerCount {
 		return nil, fmt.Errorf("%s: %q is not a customer in %s", path, mapping.Names[len(mapping.Names)-1], mapping.Path)
-	}
-	for account := range balances {
-		if int(account) >= accountCount {
-			return nil, fmt.Errorf("%s: account %d does not exist; indexes run from 0 to %d", path, account, accountCount-1)
-		}
 	}
 	return balances, err
 }
@@ -155,7 +154,7 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		switch _, isSameNetwork, _ := chain.ParseID(row.ID, genesis.Hash); {
 		case row.Expected.Outcome == "":
 			return fmt.Errorf("row %d has no expected outcome; replay a trace with this release, or check a generated load with `snownet audit --results`", row.Index)
-		case !isSameNetwork || int(max(row.From, row.To)) >= genesis.AccountCount:
+		case !isSameNetwork || int(max(row.From, row.To)) >= genesis.GetMaxAccountCount():
 			return fmt.Errorf("row %d belongs to another network than that of --dir", row.Index)
 		}
 		r.report.RowCount++

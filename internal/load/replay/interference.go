@@ -39,7 +39,7 @@ func (t *tracker) recordUnexpected(row *trackedRow, message string) {
 func (t *tracker) explainSuspicions(block client.Block, load *generatedLoad) (count uint64) {
 	for _, transfer := range block.Transfers {
 		payment := chain.Payment(transfer.Payment)
-		if transfer.Reason == client.ReasonNonceConflict || load.hasPlannedNonce(payment.NonceKey()) && !t.foreignWinners[payment] {
+		if transfer.Reason == client.ReasonNonceConflict || load.hasPlannedNonce(payment.NonceKey()) && !t.foreignWinners[chain.Payment(transfer.GetSignedPayment())] {
 			continue
 		}
 		for _, account := range []uint32{payment.From, payment.To} {

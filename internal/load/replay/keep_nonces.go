@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -216,8 +215,8 @@ func (r *run) scanHistory(ctx context.Context, senders map[uint32]bool, nextNonc
 			return err
 		}
 		for _, transfer := range block.Transfers {
-			if senders[transfer.From] && (transfer.Status == client.StatusAccepted || transfer.Reason == client.ReasonInsufficientFunds) {
-				visit(ledgerclient.NonceUse{Payment: chain.Payment(transfer.Payment), State: ledgerclient.NonceUsed, Height: block.Height})
+			if senders[transfer.From] && transfer.UsesNonce() {
+				visit(ledgerclient.NonceUse{Payment: chain.Payment(transfer.GetSignedPayment()), State: ledgerclient.NonceUsed, Height: block.Height})
 			}
 		}
 	}

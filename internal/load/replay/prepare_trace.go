@@ -27,7 +27,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	}
 	var numberedAccounts accountset.Set
 	if !r.isResumed() {
-		if numberedAccounts, err = r.listNumberedAccounts(source); err != nil {
+		if err := r.checkSenderKeys(ctx, source); err != nil {
+			return err
+		} else if numberedAccounts, err = r.listNumberedAccounts(source); err != nil {
 			return err
 		}
 	}
@@ -81,7 +83,22 @@ func (r *run) openTrace(ctx context.Context) (*trace.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trace.OpenWithNames(ctx, r.options.TracePath, r.ledger.Genesis.AccountCount, mapping, r.options.ReportProgress)
+	accountCount, err := r.ledger.CountAccounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return trace.OpenWithNames(ctx, r.options.TracePath, accountCount, mapping, r.options.ReportProgress)
+}
+
+// checkSenderKeys fails if the replay cannot sign a row of source.
+func (r *run) checkSenderKeys(ctx context.Context, source *trace.Trace) error {
+	held, err := r.ledger.ListHeldAccounts(ctx)
+	for account, sender := range source.Senders {
+		if err == nil && (sender.ImplicitCount > 0 || sender.HasNonces) && !held.Contains(uint32(account)) {
+			return fmt.Errorf("%s: nothing was sent: account %d sends, but %w", r.options.TracePath, account, ledgerclient.ErrKeyNotHeld)
+		}
+	}
+	return err
 }
 
 // listNumberedAccounts returns the senders for which the replay chooses a nonce.

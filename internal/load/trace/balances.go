@@ -9,20 +9,24 @@ import (
 	"regexp"
 	"strings"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/tabular"
+	"rowena.example/snownet/internal/payments/signature"
 )
 
 const (
 	balancesColumnAccount = iota
 	balancesColumnBalance
 	balancesColumnName
+	balancesColumnPublicKey
 )
 
 var balancesColumns = []tabular.Column{
-	balancesColumnAccount: {Names: []string{"account", "index"}, Optional: true},
-	balancesColumnBalance: {Names: []string{"balance", "opening_balance", "closing_balance"}},
-	balancesColumnName:    {Names: []string{"name", "customer", "customer_name", "account_name", "customer_id"}, Optional: true, IsRanked: true},
+	balancesColumnAccount:   {Names: []string{"account", "index"}, Optional: true},
+	balancesColumnBalance:   {Names: []string{"balance", "opening_balance", "closing_balance"}},
+	balancesColumnName:      {Names: []string{"name", "customer", "customer_name", "account_name", "customer_id"}, Optional: true, IsRanked: true},
+	balancesColumnPublicKey: {Names: []string{"public_key"}, Optional: true},
 }
 
 // totalPattern matches the label that a spreadsheet gives to a row of sums.
@@ -32,26 +36,37 @@ var totalPattern = regexp.MustCompile(`^(?i:(grand |sub-?)?totals?|sum|summe|ges
 type Balance struct {
 	Account    uint32
 	MinorUnits uint64
+	// PublicKey is zero unless the row has one.
+	PublicKey chain.PublicKey
+}
+
+// OpeningAccounts is the contents of a balances file.
+type OpeningAccounts struct {
+	// Balances is indexed by account. An account that the file omits has balance 0.
+	Balances   []uint64
+	PublicKeys map[uint32]chain.PublicKey
 }
 
 // ReadBalances is ReadOpeningBalances for a file that gives its accounts by index.
-func ReadBalances(path string) ([]uint64, error) {
+func ReadBalances(path string) (OpeningAccounts, error) {
 	mapping := &customers.Mapping{}
-	balances, err := ReadOpeningBalances(path, mapping)
+	accounts, err := ReadOpeningBalances(path, mapping)
 	if err == nil && mapping.Decimals != nil {
-		return nil, fmt.Errorf("%s: only `snownet up` takes balances by name; give account indexes and minor units, as `snownet ledger export` writes them", path)
+		return OpeningAccounts{}, fmt.Errorf("%s: only `snownet up` takes balances by name; give account indexes and minor units, as `snownet ledger export` writes them", path)
 	}
-	return balances, err
+	return accounts, err
 }
 
-// ReadOpeningBalances returns the balances in the file at path, indexed by account. An account
-// that the file omits has balance 0.
-func ReadOpeningBalances(path string, mapping *customers.Mapping) (balances []uint64, err error) {
-	err = ScanBalances(path, mapping, func(row Balance) {
-		balances = append(balances, make([]uint64, max(0, int(row.Account)+1-len(balances)))...)
-		balances[row.Account] = row.MinorUnits
+// ReadOpeningBalances returns the balances and the public keys in the file at path.
+func ReadOpeningBalances(path string, mapping *customers.Mapping) (OpeningAccounts, error) {
+	accounts := OpeningAccounts{PublicKeys: map[uint32]chain.PublicKey{}}
+	err := ScanBalances(path, mapping, func(row Balance) {
+		accounts.Balances = append(accounts.Balances, make([]uint64, max(0, int(row.Account)+1-len(accounts.Balances)))...)
+		if accounts.Balances[row.Account] = row.MinorUnits; !row.PublicKey.IsZero() {
+			accounts.PublicKeys[row.Account] = row.PublicKey
+		}
 	})
-	return balances, err
+	return accounts, err
 }
 
 // ScanBalances visits the rows of the file at path, and adds its names to mapping.
@@ -78,7 +93,7 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 			}
 		}
 		row, err := reader.parseRow(table, uint32(len(lines)))
-		if err = cmp.Or(err, reader.checkCurrency(table), table.CheckUnsplitNumber(balancesColumnBalance)); err != nil {
+		if err = cmp.Or(err, row.readPublicKey(table), reader.checkCurrency(table), table.CheckUnsplitNumber(balancesColumnBalance)); err != nil {
 			return err
 		}
 		if len(lines) == 0 && len(reader.currencyColumns) == 0 {
@@ -102,6 +117,21 @@ func ScanBalances(path string, mapping *customers.Mapping, visit func(Balance)) 
 		return fmt.Errorf("%s: there are no rows below the header", path)
 	}
 	return cmp.Or(err, units.checkOneUnit(path))
+}
+
+func (row *Balance) readPublicKey(table *tabular.Reader) error {
+	text := table.GetField(balancesColumnPublicKey)
+	if text == "" {
+		return nil
+	}
+	err := row.PublicKey.UnmarshalText([]byte(text))
+	if err == nil {
+		err = signature.CheckPublicKey(row.PublicKey.Bytes())
+	}
+	if err != nil {
+		return table.WrapError(balancesColumnPublicKey, err)
+	}
+	return nil
 }
 
 type balancesReader struct {

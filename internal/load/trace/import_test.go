@@ -146,7 +146,7 @@ func TestLaterImportsKeepAccountsAndUnit(t *testing.T) {
 
 func TestNewCustomersTakeOnlyUnusedAccounts(t *testing.T) {
 	mapping := &customers.Mapping{AccountCount: 4, ClientAccounts: accountset.Set{{First: 1, Last: 2}}}
-	balances, err := ReadOpeningBalances(writeFile(t, "Customer;Balance\nMüller GmbH;1.234,50 €\nBob;7\n"), mapping)
+	balances, err := listBalances(ReadOpeningBalances(writeFile(t, "Customer;Balance\nMüller GmbH;1.234,50 €\nBob;7\n"), mapping))
 	require.NoError(t, err)
 	require.Equal(t, []uint64{123450, 0, 0, 700}, balances)
 	require.Equal(t, "1234.50 0.07", mapping.FormatAmount(balances[0])+" "+mapping.FormatAmount(7))
@@ -213,7 +213,7 @@ func FuzzImport(f *testing.F) {
 		if err != nil {
 			return
 		}
-		balances, balancesErr := ReadBalances(writeFile(t, balancesText))
+		balances, balancesErr := listBalances(ReadBalances(writeFile(t, balancesText)))
 		rows, traceErr := readTrace(t, writeFile(t, trace), len(balances))
 		if err := cmp.Or(balancesErr, traceErr); err != nil {
 			t.Fatalf("the imported files are invalid: %v", err)

@@ -147,7 +147,7 @@ func TestTitleMayNameTheBalanceColumn(t *testing.T) {
 		"Opening balance\nname,balance\na,1.00\nb,2.00\n", "Opening balance;\nas of 31 January;\n;\nname;balance\na;1,00\nb;2,00\n",
 		"Closing balance\nbalance\n100\n200\n", "balance\n100\nbalance\n200\n",
 	} {
-		balances, err := ReadOpeningBalances(writeFile(t, contents), &customers.Mapping{})
+		balances, err := listBalances(ReadOpeningBalances(writeFile(t, contents), &customers.Mapping{}))
 		assert.NoError(t, err, contents)
 		assert.Equal(t, []uint64{100, 200}, balances, contents)
 	}
@@ -186,7 +186,7 @@ func TestMalformedFilesAreRefused(t *testing.T) {
 }
 
 func TestUnnamedColumnOfBalancesMustCountFromZero(t *testing.T) {
-	balances, err := ReadBalances(writeFile(t, ",balance\n0,10\n1,20\n"))
+	balances, err := listBalances(ReadBalances(writeFile(t, ",balance\n0,10\n1,20\n")))
 	require.NoError(t, err)
 	require.Equal(t, []uint64{10, 20}, balances)
 	for _, text := range []string{",balance\n0,10\n7,20\n", ",balance\nalice,10\n"} {

@@ -48,7 +48,7 @@ func readTrace(tb testing.TB, path string, accountCount int) (rows []Row, err er
 
 func TestTraceRows(t *testing.T) {
 	rows, err := readTrace(t, writeFile(t, "Time_ms;From;To;Amount;Nonce\n1,5;0;1;1 000;7\n\n;1;0;20.0;\n3.125;1;1;18446744073709551615;0\n"), 2)
-	const expected = "[{0 1.5ms {0 1 1000 7 0} true {  }} {1 1.5ms {1 0 20 0 0} false {  }} {2 3.125ms {1 1 18446744073709551615 0 0} true {  }}]"
+	const expected = "[{0 1.5ms {0 1 1000 7 0 } true {  }} {1 1.5ms {1 0 20 0 0 } false {  }} {2 3.125ms {1 1 18446744073709551615 0 0 } true {  }}]"
 	if fmt.Sprint(rows) != expected || err != nil {
 		t.Errorf("got %v, %v; expected %s", rows, err, expected)
 	}
@@ -105,7 +105,7 @@ func TestReadBalances(t *testing.T) {
 		"account,balance\n20000000,1\n":        "0 to 19999999",
 		"balance\n18446744073709551615\n1\n":   "add up to more than",
 	} {
-		if actual := fmt.Sprint(ReadBalances(writeFile(t, contents))); !strings.Contains(actual, expected) {
+		if actual := fmt.Sprint(listBalances(ReadBalances(writeFile(t, contents)))); !strings.Contains(actual, expected) {
 			t.Errorf("%q: got %s, expected %s", contents, actual, expected)
 		}
 	}
@@ -116,7 +116,7 @@ func FuzzTrace(f *testing.F) {
 	f.Add("account;balance\n3;10\n")
 	f.Fuzz(func(t *testing.T, contents string) {
 		path := writeFile(t, contents)
-		if balances, err := ReadBalances(path); err == nil && len(balances) == 0 {
+		if balances, err := listBalances(ReadBalances(path)); err == nil && len(balances) == 0 {
 			t.Error("a balances file without accounts was accepted")
 		}
 		rows, _ := readTrace(t, path, 4)

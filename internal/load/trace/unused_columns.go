@@ -115,7 +115,7 @@ func (u *unitCheck) checkOneUnit(path string) error {
 // checkKeyColumns refuses an unused column with keys or signatures, since the network would use others.
 func checkKeyColumns(table *tabular.Reader) error {
 	if header := table.FindUnusedName(keyHeaderPattern.MatchString); header != "" {
-		return fmt.Errorf("the column %.40q would have no effect: the network derives every account's key, which `snownet keys export` prints; remove the column", header)
+		return fmt.Errorf("the column %.40q would have no effect; name it public_key if it holds the accounts' Ed25519 public keys, or remove it", header)
 	}
 	return nil
 }

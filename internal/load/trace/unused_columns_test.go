@@ -42,7 +42,7 @@ func TestTokensOfSeparateExportsAreNotAddedUp(t *testing.T) {
 }
 
 func TestColumnsThatWouldHaveNoEffectAreRefused(t *testing.T) {
-	for _, header := range []string{"public_key", "Private Key", "seed", "asset_code"} {
+	for _, header := range []string{"pubkey_hex", "Private Key", "seed", "asset_code"} {
 		_, err := ReadBalances(writeFile(t, "account,balance,"+header+"\n0,1,a\n1,1,b\n"))
 		require.ErrorContains(t, err, header)
 	}

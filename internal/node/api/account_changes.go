@@ -25,22 +25,27 @@ func (s *Server) countAccounts() (int, error) {
 
 type accountChangesInput struct {
 	ReadParameters
-	From  uint32 `query:"from" doc:"The number of changes to skip."`
-	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
+	From      uint32 `query:"from" doc:"The next of the previous page."`
+	Limit     int    `query:"limit" default:"10000" minimum:"1" maximum:"10000"`
+	Kind      string `query:"kind" enum:"open_account,set_key"`
+	PublicKey string `query:"public_key" doc:"List only the changes that set this key."`
 }
 
 func (s *Server) listAccountChanges(_ context.Context, state State, input *accountChangesInput) (client.AccountChangePage, error) {
+	query := keytable.Query{
+		Position: int(input.From), Limit: input.Limit, LastHeight: state.AcceptedHeight,
+		SkipsOpenings: input.Kind == client.KindSetKey, SkipsReplacements: input.Kind == client.KindOpenAccount,
+	}
+	if err := query.PublicKey.UnmarshalText([]byte(input.PublicKey)); err != nil && input.PublicKey != "" {
+		return client.AccountChangePage{}, newMalformedError("public_key: %v", err)
+	}
 	keys, err := s.backend.GetKeyTable()
 	if err != nil {
 		return client.AccountChangePage{}, err
 	}
-	page := client.AccountChangePage{Changes: []client.AccountChange{}, AcceptedHeight: state.AcceptedHeight}
-	for _, use := range keys.ListChanges(int(input.From), input.Limit+1) {
-		if use.Height > state.AcceptedHeight {
-			break
-		} else if page.HasMore = len(page.Changes) == input.Limit; page.HasMore {
-			break
-		}
+	uses, next, hasMore := keys.ListChanges(query)
+	page := client.AccountChangePage{Changes: []client.AccountChange{}, Next: next, HasMore: hasMore, AcceptedHeight: state.AcceptedHeight}
+	for _, use := range uses {
 		change := client.AccountChange{ID: use.Payment.FormatID(s.genesis.Hash), Height: use.Height, KeyHeight: use.Height + s.genesis.Parameters.Depth}
 		change.Payment, change.Kind = describePayment(use.Payment, use.OpenedAccount)
 		page.Changes = append(page.Changes, change)

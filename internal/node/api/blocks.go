@@ -58,8 +58,8 @@ func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, err
 		transfer := &block.Transfers[i]
 		transfer.Payment, transfer.Kind = describePayment(executed.Transfers[i].Payment, executed.Transfers[i].OpenedAccount)
 		transfer.Status, transfer.Reason = describeOutcome(executed.Outcomes[i])
-		if hasSignatures {
-			transfer.Signature, transfer.SenderKey = (*client.Signature)(&executed.Transfers[i].Signature), executed.Transfers[i].SenderKey
+		if transfer.SenderKey = executed.Transfers[i].SenderKey; hasSignatures {
+			transfer.Signature = (*client.Signature)(&executed.Transfers[i].Signature)
 		}
 	}
 	for _, change := range executed.Changes {

@@ -197,7 +197,7 @@ func chooseGenesis(ctx context.Context, network *apply.Executor, group observe.H
 			_, err = io.ReadFull(contents, firstAccount)
 			return errors.Join(err, contents.Close())
 		})
-		if isChecked[genesisHash] = err == nil; err == nil && spec.IsSeedOfAccounts(seed, firstAccount) {
+		if isChecked[genesisHash] = err == nil; err == nil && spec.IsSeedOfAccounts(seed, firstAccount, 0) {
 			return genesisHash
 		}
 	}

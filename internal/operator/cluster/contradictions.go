@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -82,6 +83,13 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 				break
 			}
 		}
+	}
+	if options.Balances != nil {
+		publicKeys, err := network.ReadExternalKeys(genesis)
+		if err != nil {
+			return err
+		}
+		require(maps.Equal(options.PublicKeys, publicKeys), "public keys for accounts:", len(options.PublicKeys), fmt.Sprint("others for ", len(publicKeys)))
 	}
 	if len(contradictions) > 0 {
 		return plan.NewOptionError("the options contradict the network in %s: %s. Leave them out, pass another --dir, or run 'snownet down --delete'",

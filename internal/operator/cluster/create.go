@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/wal"
@@ -226,7 +228,11 @@ func writeGenesis(network *apply.Executor, current *spec.State, options UpOption
 		return err
 	}
 	accounts := seed.BuildAccounts(options.GetAccountCount(), options.getOpeningBalance)
-	genesis, err := chain.NewGenesis(options.chooseGenesisParameters(), accounts, validators)
+	for index, key := range options.PublicKeys {
+		*accounts.GetPublicKey(index) = key.Bytes()
+	}
+	external := accountset.Collect(slices.Values(slices.Sorted(maps.Keys(options.PublicKeys))))
+	genesis, err := chain.NewGenesisWithExternalAccounts(options.chooseGenesisParameters(), accounts, validators, external.String())
 	if err != nil {
 		return err
 	}

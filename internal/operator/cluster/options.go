@@ -39,6 +39,8 @@ type UpOptions struct {
 	// Balance is every account's opening balance. Balances gives one for each account instead.
 	Balance  *uint64
 	Balances []uint64
+	// PublicKeys replace the derived keys of some accounts of Balances, which then count as ClientAccounts.
+	PublicKeys map[uint32]chain.PublicKey
 	// ClientAccounts are signed for by the users' own clients. Generated load never touches them.
 	ClientAccounts accountset.Set
 	// SiteCount is 1 by default, or what SiteRoundTrips or the agents' site names imply.

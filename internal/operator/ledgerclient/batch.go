@@ -14,7 +14,7 @@ import (
 )
 
 // sendPayments submits payments, of which there must be one, and waits until none has been answered for
-// settleTimeout. It returns those without an answer.
+// settleTimeout. It returns those without an answer. A replaced key counts as one, since it voids that key's earlier transfers too.
 func (c *Client) sendPayments(ctx context.Context, payments []chain.Payment) (unanswered []chain.Payment, err error) {
 	signer, err := c.NewSigner()
 	if err != nil {
@@ -27,11 +27,11 @@ func (c *Client) sendPayments(ctx context.Context, payments []chain.Payment) (un
 	var mutex sync.Mutex
 	var chainErr error
 	isAnswered, answerCount, answered := make([]bool, len(payments)), 0, make(chan struct{}, 1)
-	for index, transfer := range signPayments(signer, payments) {
+	for index, transfer := range c.signPayments(signer, payments) {
 		err = errors.Join(err, pool.Submit(transfer, "", func(answer client.Answer) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if isAnswered[index] = answer.Err == nil; errors.Is(answer.Err, client.ErrChainReplaced) {
+			if isAnswered[index] = answer.Err == nil || client.HasCode(answer.Err, client.CodeKeyReplaced); errors.Is(answer.Err, client.ErrChainReplaced) {
 				chainErr = answer.Err
 			}
 			if answerCount++; answerCount == len(payments) {
@@ -60,7 +60,7 @@ func (c *Client) sendPayments(ctx context.Context, payments []chain.Payment) (un
 }
 
 // signPayments signs on all cores.
-func signPayments(signer *keys.Signer, payments []chain.Payment) []client.Transfer {
+func (c *Client) signPayments(signer *keys.Signer, payments []chain.Payment) []client.Transfer {
 	transfers := make([]client.Transfer, len(payments))
 	for index, payment := range payments {
 		transfers[index].Payment = client.Payment(payment)
@@ -69,7 +69,7 @@ func signPayments(signer *keys.Signer, payments []chain.Payment) []client.Transf
 	for chunk := range slices.Chunk(transfers, len(transfers)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
 			for index := range chunk {
-				chunk[index].Signature = signer.Sign(chain.Payment(chunk[index].Payment)).Signature
+				chunk[index] = c.signPayment(signer, chain.Payment(chunk[index].Payment))
 			}
 		})
 	}

@@ -17,6 +17,7 @@ package ledgerclient
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -81,6 +82,9 @@ type Client struct {
 	// discovered is nil until DiscoverNodes has succeeded.
 	discovered atomic.Pointer[discovery]
 	positions  answerPositions
+	// givenKey, unless it is nil, signs for givenAccount.
+	givenKey     ed25519.PrivateKey
+	givenAccount uint32
 }
 
 // discovery is what the hosts report.
@@ -117,7 +121,7 @@ func (c *Client) CheckNetworkExists() error {
 	return nil
 }
 
-// NewSigner returns a signer for all accounts.
+// NewSigner returns a signer for the accounts whose keys the directory derives.
 func (c *Client) NewSigner() (*keys.Signer, error) {
 	seed, err := c.network.GetAccountSeed()
 	if err != nil {

@@ -21,15 +21,16 @@ const (
 	maxSpareBlockSize = 8192
 )
 
-// ListAccountBlocks divides the accounts that belong to no client or customer into one large block and the spare ones.
+// ListAccountBlocks divides those of ListHeldAccounts that belong to no client or customer into one large block and the spare ones.
 // named is as in ExchangeCustomerAccounts. A network of fewer than 64 such accounts has no spare blocks.
 func (c *Client) ListAccountBlocks(ctx context.Context, named accountset.Set) ([]accountset.Set, error) {
 	clientAccounts, clientErr := c.network.GetClientAccounts()
 	customerAccounts, customerErr := c.ExchangeCustomerAccounts(ctx, named)
-	if err := errors.Join(clientErr, customerErr); err != nil {
+	held, heldErr := c.ListHeldAccounts(ctx)
+	if err := errors.Join(clientErr, customerErr, heldErr); err != nil {
 		return nil, err
 	}
-	accounts := accountset.NewPrefix(c.Genesis.AccountCount).Subtract(clientAccounts).Subtract(customerAccounts)
+	accounts := held.Subtract(clientAccounts).Subtract(customerAccounts)
 	count := accounts.Count()
 	size := min(count/spareBlockDivisor, maxSpareBlockSize)
 	if size < minSpareBlockSize {

@@ -76,12 +76,18 @@ func isBelowNextNonce(ctx context.Context, node probedNode, payment chain.Paymen
 
 // SendNewPayment is SendPayment with an unused nonce, and with a drawn reference unless payment has one. So an
 // accepted Receipt means one more payment. After an error without a Receipt, the payment will not take effect.
+// An account change is not sent if an earlier one has had its effect, and gets that one's Receipt.
 func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (receipt *Receipt, err error) {
 	lease, err := c.acquireLease(ctx, "transfer", leaseRecord{IsSingle: true}, nil, []accountset.Set{{{First: payment.From, Last: payment.From}}})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, lease.Release()) }()
+	if payment.IsAccountChange() { // The lease has settled the nonce of an interrupted command.
+		if receipt, err := c.findEarlierChange(ctx, payment); receipt != nil || err != nil {
+			return receipt, err
+		}
+	}
 	payment.Reference = cmp.Or(payment.Reference, DrawReference())
 	for range maxNonceAttempts {
 		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {
@@ -136,7 +142,7 @@ func (c *Client) submitToPool(ctx context.Context, pool *client.Pool, payment ch
 	if err != nil {
 		return nil, err
 	}
-	transfer := client.Transfer{Payment: client.Payment(payment), Signature: signer.Sign(payment).Signature}
+	transfer := c.signPayment(signer, payment)
 	answer, err := pool.SubmitAndWait(ctx, transfer)
 	if _, isRefused := errors.AsType[*client.Error](err); isRefused || errors.Is(err, client.ErrChainReplaced) && answer.Attempts == 0 {
 		return nil, answer.Err

@@ -39,7 +39,10 @@ type Origin struct {
 
 // Validate checks that the accounts and their seed belong to the genesis.
 func (o *Origin) Validate() error {
-	if chain.ComputeHash(o.Accounts) != o.Genesis.AccountsHash || !IsSeedOfAccounts(o.AccountSeed, o.Accounts) {
+	derived, err := ListDerivedAccounts(o.Genesis)
+	if err != nil {
+		return err
+	} else if chain.ComputeHash(o.Accounts) != o.Genesis.AccountsHash || len(derived) > 0 && !IsSeedOfAccounts(o.AccountSeed, o.Accounts, derived[0].First) {
 		return fmt.Errorf("the accounts or their seed do not belong to genesis %s", o.Genesis.Hash)
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/agent"
@@ -102,20 +101,21 @@ func (d *Directory) CheckAccountSeed() error {
 	if err := errors.Join(seedErr, genesisErr); err != nil {
 		return err
 	}
-	var firstAccount chain.Accounts
-	err := d.Local.ScanAccounts(genesis, func(part chain.Accounts) {
-		if firstAccount == nil {
-			firstAccount = slices.Clone(part[:chain.AccountSize])
-		}
-	})
-	if err != nil || IsSeedOfAccounts(seed, firstAccount) {
+	derived, err := ListDerivedAccounts(genesis)
+	if err != nil || len(derived) == 0 {
+		return err
+	}
+	index := derived[0].First
+	publicKeys, err := d.ReadGenesisKeys(genesis, derived.Slice(0, 1))
+	if err != nil || seed.DerivePublicKey(index) == publicKeys[index].Bytes() {
 		return err
 	}
 	return fmt.Errorf("the account seed in %s belongs to an earlier network of these hosts: attach another --dir with the current %s", d.directory, OperatorFileName)
 }
 
-func IsSeedOfAccounts(seed keys.Seed, accounts chain.Accounts) bool {
-	return *seed.BuildAccounts(1, func(uint32) uint64 { return 0 }).GetPublicKey(0) == *accounts.GetPublicKey(0)
+// IsSeedOfAccounts reports whether seed derives the key of the account at index.
+func IsSeedOfAccounts(seed keys.Seed, accounts chain.Accounts, index uint32) bool {
+	return seed.DerivePublicKey(index) == *accounts.GetPublicKey(index)
 }
 
 // WriteOperatorFile writes OperatorFileName.

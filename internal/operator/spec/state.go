@@ -252,11 +252,16 @@ func (s *State) AppendNode(entry NodeEntry) string {
 	return entry.Name
 }
 
-// GetClientAccounts returns UpOptions.ClientAccounts.
+// GetClientAccounts returns UpOptions.ClientAccounts, and the accounts of UpOptions.PublicKeys.
 func (d *Directory) GetClientAccounts() (accountset.Set, error) {
 	current, err := d.ReadState()
 	if err != nil {
 		return nil, err
 	}
-	return current.Settings.ClientAccounts, nil
+	genesis, err := d.GetGenesis()
+	if err != nil {
+		return nil, err
+	}
+	external, err := ListExternalAccounts(genesis)
+	return current.Settings.ClientAccounts.Union(external), err
 }

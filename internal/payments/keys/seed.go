@@ -10,6 +10,7 @@
 package keys
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -78,6 +79,12 @@ func (s Seed) encodeFile() []byte { return fmt.Appendf(nil, "%s%x\n", seedFilePr
 func (s Seed) DeriveAccountSeed(index uint32) [32]byte {
 	input := make([]byte, 0, len(derivationTag)+len(s)+4)
 	return sha256.Sum256(binary.BigEndian.AppendUint32(append(append(input, derivationTag...), s[:]...), index))
+}
+
+// DerivePublicKey returns the public key of the account at index.
+func (s Seed) DerivePublicKey(index uint32) [32]byte {
+	accountSeed := s.DeriveAccountSeed(index)
+	return [32]byte(ed25519.NewKeyFromSeed(accountSeed[:])[ed25519.SeedSize:])
 }
 
 // BuildAccounts returns the genesis table of count accounts, deriving their keys on all cores.

@@ -174,13 +174,29 @@ func (t *Table) FindNonceUse(key chain.NonceKey) (use chain.NonceUse, isFound bo
 	return use, false
 }
 
-// ListChanges returns up to limit accepted account changes in the chain's order, after the first skippedCount. It may run during a Commit.
-func (t *Table) ListChanges(skippedCount, limit int) (changes []chain.NonceUse) {
+// Query selects account changes from the log's Position on.
+type Query struct {
+	Position, Limit                  int
+	LastHeight                       uint64
+	SkipsOpenings, SkipsReplacements bool
+	// PublicKey, unless it is zero, is the key that each change must set.
+	PublicKey chain.PublicKey
+}
+
+// ListChanges returns the changes of query in the chain's order, and the Position at which to continue. It may run during a Commit.
+func (t *Table) ListChanges(query Query) (changes []chain.NonceUse, next int, hasMore bool) {
 	t.mutex.RLock()
-	records := t.records[min(skippedCount, len(t.records)):]
+	records := t.records
 	t.mutex.RUnlock()
-	for i := range min(limit, len(records)) {
-		changes = append(changes, records[i].getNonceUse())
+	for next = query.Position; next < len(records) && records[next].height <= query.LastHeight; next++ {
+		switch stored := &records[next]; {
+		case stored.isOpening() && query.SkipsOpenings, !stored.isOpening() && query.SkipsReplacements:
+		case !query.PublicKey.IsZero() && stored.key != query.PublicKey.Bytes():
+		case len(changes) == query.Limit:
+			return changes, next, true
+		default:
+			changes = append(changes, stored.getNonceUse())
+		}
 	}
-	return changes
+	return changes, next, false
 }

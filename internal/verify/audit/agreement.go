@@ -172,7 +172,7 @@ func (a *auditor) checkAccountTables(ctx context.Context) {
 }
 
 func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) error {
-	for from := 0; from < a.genesis.AccountCount; from += accountPageSize {
+	for from, count := 0, a.genesis.AccountCount; from < count; from += accountPageSize {
 		requestContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
 		page, err := node.api.WithMinHeight(a.reference.height).ListAccounts(requestContext, uint32(from), accountPageSize)
 		cancel()
@@ -181,7 +181,10 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 		}
 		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
 		a.extendReference(ctx, page.AcceptedHeight)
-		if expectedCount := min(accountPageSize, a.genesis.AccountCount-from); len(page.Balances) != expectedCount || len(page.NextNonces) != expectedCount {
+		if count = page.AccountCount; a.reference.replayedFrom <= page.AcceptedHeight+1 && page.AcceptedHeight <= a.reference.replayedHeight {
+			count = a.reference.model.adoptAccountCount(page.AcceptedHeight, count)
+		}
+		if expectedCount := min(accountPageSize, count-from); len(page.Balances) != expectedCount || len(page.NextNonces) != expectedCount {
 			a.findings.recordViolation(checkAccountTable, node.getLocation(page.AcceptedHeight), "%s lists %d balances and %d next nonces from index %d, expected %d",
 				node.Name, len(page.Balances), len(page.NextNonces), from, expectedCount)
 			return nil
@@ -197,7 +200,7 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 			a.reference.checkAccount(node.Name, client.Account{Index: uint32(from + offset), Balance: balance, NextNonce: nextNonce, AcceptedHeight: page.AcceptedHeight})
 		}
 	}
-	return nil
+	return a.checkKeyTable(ctx, node)
 }
 
 // summarizeAgreement records the detail of P2, and returns the coverage of nodes and heights.

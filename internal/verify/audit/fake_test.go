@@ -393,7 +393,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 		return documents
 	case resource == "accounts" && argument == "":
-		page := client.AccountPage{AcceptedHeight: height}
+		page := client.AccountPage{AcceptedHeight: height, AccountCount: n.genesis.AccountCount}
 		for index, balance := range node.computeBalances() {
 			page.Balances, page.NextNonces = append(page.Balances, fmt.Sprint(balance)), append(page.NextNonces, fmt.Sprint(node.computeNextNonce(index)))
 		}
@@ -401,6 +401,8 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 			return []any{node.editPage(page)}
 		}
 		return []any{page}
+	case resource == "account-changes":
+		return []any{client.AccountChangePage{AcceptedHeight: height}}
 	case resource == "accounts":
 		index, _ := strconv.Atoi(argument)
 		node.readCount++

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,7 @@ type modelAccount struct {
 type model struct {
 	accounts   []modelAccount
 	usedNonces nonceTable
+	keys       modelKeys
 	supply     uint64
 	// complete is true if the model has seen every transfer since genesis.
 	complete bool
@@ -33,8 +35,9 @@ type model struct {
 	allowsExpiry bool
 }
 
-func newModel(openingBalances []uint64, supply uint64) *model {
-	m := &model{accounts: make([]modelAccount, len(openingBalances)), usedNonces: newNonceTable(len(openingBalances)), supply: supply, complete: true, knowsRules: true}
+func newModel(openingBalances []uint64, genesis *chain.Genesis) *model {
+	m := &model{accounts: make([]modelAccount, len(openingBalances)), usedNonces: newNonceTable(len(openingBalances)), supply: genesis.Supply, complete: true, knowsRules: true}
+	m.keys = modelKeys{genesis: genesis, byAccount: map[uint32][]int{}}
 	for index, balance := range openingBalances {
 		m.accounts[index] = modelAccount{low: balance, high: balance}
 	}
@@ -43,7 +46,7 @@ func newModel(openingBalances []uint64, supply uint64) *model {
 
 // forgetBalances makes every balance unknown, because the blocks up to height were not replayed.
 func (m *model) forgetBalances(height uint64) {
-	m.complete = false
+	m.complete, m.keys = false, modelKeys{genesis: m.keys.genesis, byAccount: map[uint32][]int{}, forgottenHeight: height}
 	for index := range m.accounts {
 		account := &m.accounts[index]
 		account.low, account.high, account.changedHeight = 0, m.supply, height
@@ -52,13 +55,13 @@ func (m *model) forgetBalances(height uint64) {
 
 // usesNonce reports whether a block's transfer claims to be the first with its nonce.
 func usesNonce(transfer client.BlockTransfer) bool {
-	return transfer.Status == client.StatusAccepted || transfer.Reason == client.ReasonInsufficientFunds
+	return transfer.Status == client.StatusAccepted || transfer.Reason == client.ReasonInsufficientFunds || transfer.Kind != "" && transfer.UsesNonce()
 }
 
 // applyTransfer applies a transfer of the block at height, or returns why its outcome is impossible.
 func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) error {
-	if int(max(transfer.From, transfer.To)) >= len(m.accounts) {
-		return fmt.Errorf("only %d accounts exist", len(m.accounts))
+	if err := cmp.Or(m.checkSenderKey(height, transfer), m.admitAccounts(height, transfer)); err != nil {
+		return err
 	}
 	isUsed := m.usedNonces.contains(transfer.From, transfer.Nonce)
 	switch {
@@ -67,6 +70,11 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 	case usesNonce(transfer):
 		m.usedNonces.addNonce(transfer.From, transfer.Nonce)
 		m.accounts[transfer.From].changedHeight = height
+		if transfer.Kind != "" {
+			if isRejected, err := m.applyAccountChange(height, transfer); isRejected || err != nil {
+				return err
+			}
+		}
 		if !m.knowsRules {
 			return nil
 		}

@@ -53,7 +53,7 @@ func BenchmarkMostGaps(b *testing.B) {
 func TestModelAcceptsOnlyRightOutcomes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		balances := slices.Repeat([]uint64{openingBalance}, accountCount)
-		m := newModel(balances, accountCount*openingBalance)
+		m := newModel(balances, &chain.Genesis{AccountCount: accountCount, Supply: accountCount * openingBalance})
 		if rapid.Bool().Draw(t, "isPruned") {
 			m.forgetBalances(0)
 		}

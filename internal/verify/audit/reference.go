@@ -45,7 +45,7 @@ type referenceChain struct {
 
 func newReferenceChain(genesis *chain.Genesis, openingBalances []uint64, findings *findings) *referenceChain {
 	return &referenceChain{
-		findings: findings, model: newModel(openingBalances, genesis.Supply), roster: newRosterHistory(genesis),
+		findings: findings, model: newModel(openingBalances, genesis), roster: newRosterHistory(genesis),
 		blockIDs: []chain.Hash{genesis.Hash}, linkedFrom: 1, replayedFrom: 1,
 	}
 }
@@ -107,7 +107,7 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	r.sampledBlocks.offerBlock(source, block)
 	decisions := r.buffer[:0]
 	for index, transfer := range block.Transfers {
-		payment := chain.Payment(transfer.Payment)
+		payment := chain.Payment(transfer.GetSignedPayment())
 		if err := r.model.applyTransfer(block.Height, transfer); err != nil {
 			r.findings.recordViolation(checkOutcome, finding.Location{Node: source, Height: block.Height}, "%s shows transfer %d of height %d (%s) as %s, but %v",
 				source, index, block.Height, payment.Describe(), formatOutcome(transfer.Status, transfer.Reason), err)
@@ -128,7 +128,7 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 // account's state at that height.
 func (r *referenceChain) checkAccount(node string, account client.Account) {
 	index, height, balance := account.Index, account.AcceptedHeight, account.Balance
-	if height > r.replayedHeight {
+	if height > r.replayedHeight || int(index) >= len(r.model.accounts) {
 		return
 	}
 	if err := r.model.checkNextNonce(index, height, account.NextNonce); err != nil {

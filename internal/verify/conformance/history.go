@@ -111,9 +111,9 @@ func (s *session) recallOldBlocks() {
 		if len(earlier.Transfers) == 0 || !s.hasArchive {
 			continue
 		}
-		if transfer := earlier.Transfers[rand.IntN(len(earlier.Transfers))]; transfer.Status == client.StatusAccepted || transfer.Reason == client.ReasonInsufficientFunds {
+		if transfer := earlier.Transfers[rand.IntN(len(earlier.Transfers))]; transfer.UsesNonce() {
 			expected := client.Result{Status: transfer.Status, Reason: transfer.Reason, Height: earlier.Height}
-			s.expectSameOutcome(fmt.Sprintf("the look-up of a transfer of block %d", earlier.Height), s.lookUp(transfer.Payment), expected)
+			s.expectSameOutcome(fmt.Sprintf("the look-up of a transfer of block %d", earlier.Height), s.lookUp(transfer.GetSignedPayment()), expected)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func checkMalformedTransfers(s *session) {
 
 func checkUnknownAccounts(s *session) {
 	payment := s.newPayment(0)
-	for _, index := range []uint32{uint32(s.genesis.AccountCount), math.MaxUint32} {
+	for _, index := range []uint32{uint32(s.genesis.GetMaxAccountCount()), math.MaxUint32} {
 		from, to := payment, payment
 		from.From, to.To = index, index
 		s.postTransfers(s.signPayment(from), 0).expectError(fmt.Sprintf("a transfer from account %d", index), http.StatusUnprocessableEntity, client.CodeUnknownAccount)

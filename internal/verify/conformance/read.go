@@ -36,8 +36,11 @@ func checkAccountReads(s *session) {
 	s.get("/v1/accounts?from=%d&limit=1&min_height=%d", account.Index, s.pair.height).decodeSuccess(&page)
 	s.expect(page.From == account.Index && slices.Equal(page.Balances, []string{fmt.Sprint(account.Balance)}) && slices.Equal(page.NextNonces, []string{fmt.Sprint(account.NextNonce)}),
 		"the page of account %d is %+v, expected the balance %d and the next nonce %d", account.Index, page, account.Balance, account.NextNonce)
-	s.get("/v1/accounts?from=%d&limit=3", s.genesis.AccountCount-2).decodeSuccess(&page)
-	s.expect(len(page.Balances) == 2 && len(page.NextNonces) == 2, "a page from the second last account has %d balances and %d next nonces, expected 2", len(page.Balances), len(page.NextNonces))
+	secondLast := page.AccountCount - 2
+	s.get("/v1/accounts?from=%d&limit=3", secondLast).decodeSuccess(&page)
+	count := min(page.AccountCount-secondLast, 3) // Accounts may have been opened meanwhile.
+	s.expect(count >= 2 && len(page.Balances) == count && len(page.NextNonces) == count,
+		"a page from the second last account has %d balances and %d next nonces, expected %d", len(page.Balances), len(page.NextNonces), count)
 
 	var supply client.Supply
 	var status client.Status
@@ -95,11 +98,12 @@ func checkBlocks(s *session) {
 }
 
 func checkNodeInformation(s *session) {
-	var network client.Network
-	s.get("/v1/network").decodeSuccess(&network)
-	s.expect(network.GenesisHash == s.genesis.Hash.String() && network.AccountCount == s.genesis.AccountCount && network.Supply == s.genesis.Supply,
+	network := s.readNetwork()
+	s.expect(network.GenesisHash == s.genesis.Hash.String() && network.GenesisAccountCount == s.genesis.AccountCount && network.Supply == s.genesis.Supply,
 		"/v1/network has the genesis hash %s, %d accounts and the supply %d, expected %s, %d and %d",
-		network.GenesisHash, network.AccountCount, network.Supply, s.genesis.Hash, s.genesis.AccountCount, s.genesis.Supply)
+		network.GenesisHash, network.GenesisAccountCount, network.Supply, s.genesis.Hash, s.genesis.AccountCount, s.genesis.Supply)
+	s.expect(network.AccountCount >= s.genesis.AccountCount && network.AccountCount <= network.MaxAccountCount && network.MaxAccountCount == s.genesis.GetMaxAccountCount(),
+		"/v1/network has %d accounts of at most %d, expected %d to %d", network.AccountCount, network.MaxAccountCount, s.genesis.AccountCount, s.genesis.GetMaxAccountCount())
 	s.expect(len(network.Endpoints) > 0, "/v1/network lists no endpoint")
 	for _, path := range []string{"/readyz", "/healthz"} {
 		var readiness client.Readiness

@@ -149,10 +149,14 @@ func (s *session) recordResult(payment client.Payment, result client.Result) {
 }
 
 // submit sends one transfer, and waits for its final result.
-func (s *session) submit(payment client.Payment) (result client.Result) {
+func (s *session) submit(payment client.Payment) client.Result {
+	return s.submitSigned(s.signPayment(payment))
+}
+
+func (s *session) submitSigned(transfer client.Transfer) (result client.Result) {
 	startedAt := time.Now()
-	s.postTransfers(s.signPayment(payment), decisionTimeout).decodeSuccess(&result)
-	s.recordFinalResult(payment, result, startedAt)
+	s.postTransfers(transfer, decisionTimeout).decodeSuccess(&result)
+	s.recordFinalResult(transfer.Payment, result, startedAt)
 	return result
 }
 

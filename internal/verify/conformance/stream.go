@@ -40,7 +40,7 @@ func (s *session) streamTransfers(body string, lineCount int) []client.Result {
 func checkTransferStream(s *session) {
 	paid, overdraft := s.newPayment(2), s.newPayment(s.sender.Balance+1)
 	unknown := paid
-	unknown.To = uint32(s.genesis.AccountCount)
+	unknown.To = uint32(s.genesis.GetMaxAccountCount())
 	lines := []string{"", "{", encodeJSON(s.signPayment(paid)), "", encodeJSON(s.signPayment(unknown)), encodeJSON(s.signPayment(overdraft))}
 	results := s.streamTransfers(strings.Join(lines, "\n")+"\n", 4)
 	s.expectOutcome("a malformed line of a stream", results[0], client.StatusRefused, client.CodeMalformed)

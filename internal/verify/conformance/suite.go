@@ -46,7 +46,7 @@ type check struct {
 	run        func(*session)
 }
 
-var checks = slices.Concat(ledgerChecks, signatureChecks, inputChecks, readChecks, streamChecks, []check{historyCheck})
+var checks = slices.Concat([]check{accountChangeCheck}, ledgerChecks, signatureChecks, inputChecks, readChecks, streamChecks, []check{historyCheck})
 
 // Suite runs the checks on one node at a time, and remembers answers from one node to the next.
 // It is not safe for concurrent use.

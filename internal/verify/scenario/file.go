@@ -184,7 +184,9 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 		"balances": func(node ast.Node) (err error) {
 			var path string
 			if err = d.decodePath(&path)(node); err == nil {
-				network.Balances, err = trace.ReadBalances(path)
+				var accounts trace.OpeningAccounts
+				accounts, err = trace.ReadBalances(path)
+				network.Balances, network.PublicKeys = accounts.Balances, accounts.PublicKeys
 			}
 			if mapping := new(customers.Mapping); err == nil {
 				err = trace.ScanBalances(path, mapping, func(trace.Balance) {})
