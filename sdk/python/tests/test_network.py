@@ -1,0 +1,91 @@
+"""Uses a real network, which the binary in SNOWNET_BINARY runs."""
+
+import itertools
+import json
+import os
+import secrets
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from snownet import Client, FileNonceStore, Payer, Payout, RefusedError, Signer
+
+BALANCE = 1_000_000
+
+
+class NetworkTest(unittest.TestCase):
+    @classmethod
+    def run_command(cls, *arguments):
+        return json.loads(subprocess.check_output([os.environ["SNOWNET_BINARY"], "--dir", f"{cls.directory}/network", "--json", *arguments]))
+
+    @classmethod
+    def setUpClass(cls):
+        cls.directory = cls.enterClassContext(tempfile.TemporaryDirectory())
+        cls.addClassCleanup(cls.run_command, "down", "--delete")
+        cls.run_command("up", "--nodes", "5", "--accounts", "10", "--balance", str(BALANCE), "--archive", "2")
+        cls.nodes = cls.run_command("status")["nodes"]
+        cls.options = {}
+
+    def setUp(self):
+        self.client = self.connect_client()
+
+    def connect_client(self):
+        return self.enterContext(Client([node["api_url"] for node in self.nodes], **self.options))
+
+    def create_signer(self, account):
+        return Signer(self.client.get_network().genesis_hash, self.run_command("keys", "export", str(account))["keys"][0]["seed"])
+
+    def test_workers_pay_once_while_their_node_is_killed(self):
+        signer, payouts = self.create_signer(1), [Payout(reference, 2, reference) for reference in range(1, 61)]
+        entries = self.connect_client().follow_statement(2)
+        self.addCleanup(entries.close)
+
+        def pay_all(selected):
+            payer = Payer(self.connect_client(), signer, 1, FileNonceStore(f"{self.directory}/nonces"))
+            return {payout.reference: payer.pay_once(payout) for payout in selected}
+
+        with ThreadPoolExecutor() as executor:
+            workers = [executor.submit(pay_all, order) for order in (payouts, payouts[::-1], payouts[::2])]
+            followed = list(itertools.islice(entries, 5))
+            self.run_command("fault", "kill", self.nodes[0]["name"])
+            self.addCleanup(self.run_command, "fault", "start", self.nodes[0]["name"])
+            results = workers[0].result()
+            self.assertEqual(workers[1].result(), results)
+            self.assertLessEqual(workers[2].result().items(), results.items())
+        self.assertEqual({result.status for result in results.values()}, {"accepted"})
+        self.assertEqual(pay_all(payouts), results)
+
+        last = self.client.submit_transaction(signer.sign_transfer(sender=1, receiver=2, amount=0, nonce=60))
+        followed += itertools.takewhile(lambda entry: entry.id != last.id, entries)
+        paid = [entry for entry in followed if entry.status == "accepted"]
+        self.assertEqual(sorted((entry.reference, entry.amount, entry.id) for entry in paid), [(p.reference, p.amount, results[p.reference].id) for p in payouts])
+        self.assertEqual(self.client.get_account(2).balance, BALANCE + sum(payout.amount for payout in payouts))
+        self.assertEqual(self.client.get_statement(2, after=followed[2].cursor, limit=1).entries, followed[3:4])
+
+    def test_opens_an_account_and_replaces_its_key(self):
+        funder = self.create_signer(3)
+        first, second = (Signer(funder.genesis_hash, secrets.token_hex(32)) for _ in range(2))
+        opening = funder.sign_open_account(sender=3, public_key=first.public_key, amount=50, nonce=0)
+        opened = self.client.submit_transaction(opening)
+        self.assertEqual((opened.id, opened.status, opened.account), (opening.id, "accepted", 10))
+        self.assertEqual(self.client.submit_transaction(opening), opened)
+        self.assertEqual(self.client.submit_transaction(first.sign_set_key(sender=10, public_key=second.public_key, nonce=0)).status, "accepted")
+        self.assertEqual(self.client.submit_transaction(second.sign_transfer(sender=10, receiver=4, amount=20, nonce=1)).status, "accepted")
+        with self.assertRaises(RefusedError) as raised:
+            self.client.submit_transaction(first.sign_transfer(sender=10, receiver=4, amount=20, nonce=2))
+        self.assertEqual(raised.exception.code, "key_replaced")
+        account = self.client.get_account(10)
+        self.assertEqual((account.balance, account.public_key), (30, second.public_key))
+        self.assertEqual([entry.kind for entry in itertools.islice(self.client.follow_statement(10), 3)], ["open_account", "set_key", "transfer"])
+
+    def test_bad_payouts_take_no_nonce(self):
+        payer = Payer(self.client, self.create_signer(5), 5, FileNonceStore(f"{self.directory}/other-nonces"))
+        with self.assertRaises(RefusedError):
+            payer.pay_once(Payout(1, 999, 1))
+        with self.assertRaisesRegex(ValueError, "amount is -1"):
+            payer.pay_once(Payout(1, 6, -1))
+        self.assertEqual(payer.pay_once(Payout(1, 6, BALANCE + 1)).reason, "insufficient_funds")
+        with self.assertRaisesRegex(ValueError, "already belongs"):
+            payer.pay_once(Payout(1, 6, 1))
+        self.assertEqual(self.client.get_account(5).next_nonce, 1)

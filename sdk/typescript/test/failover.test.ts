@@ -1,0 +1,84 @@
+// Checks the client's decisions against scripted nodes.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { test, type TestContext } from "node:test";
+import { ChainReplacedError, Client, type ClientOptions, FileNonceStore, OutcomeUnknownError, Signer } from "snownet";
+
+type Answer = [status: number, document: unknown];
+
+const POSITION = `5:${"a".repeat(64)}:0`;
+const TRANSFER = new Signer("00".repeat(32), "11".repeat(32)).signTransfer({ sender: 1, receiver: 2, amount: 3n, nonce: 0n });
+const OUTCOME = { id: TRANSFER.id, status: "accepted", height: 7, position: `7:${"b".repeat(64)}:0`, confirmed: true };
+const ACCEPTED: Answer = [200, OUTCOME];
+const UNCONFIRMED: Answer = [200, { ...OUTCOME, confirmed: false }];
+const PENDING: Answer = [200, { id: TRANSFER.id, status: "pending", position: POSITION, confirmed: true }];
+const BAD_SIGNATURE: Answer = [422, { code: "bad_signature", message: "wrong key" }];
+const CHAIN_REPLACED: Answer = [409, { code: "chain_replaced", message: "block 5 is gone" }];
+const PROXY_ERROR: Answer = [502, "Bad Gateway"];
+
+async function connectClient(t: TestContext, answers: Answer[], options: ClientOptions = {}, paths: string[] = []): Promise<Client> {
+  const server = createServer((request, response) => {
+    paths.push(request.url!);
+    const [status, document] = answers[Number(request.url!.split("/")[1])];
+    response.writeHead(status).end(JSON.stringify(document));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Client(answers.map((_, index) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${index}`), options);
+  t.after(() => client.close().then(() => server.close()));
+  return client;
+}
+
+test("a minority cannot refuse or refute", async (t) => {
+  for (const faulty of [BAD_SIGNATURE, CHAIN_REPLACED, UNCONFIRMED, PROXY_ERROR, PENDING]) {
+    const paths: string[] = [];
+    const client = await connectClient(t, [faulty, ACCEPTED], { position: POSITION }, paths);
+    assert.equal((await client.submitTransaction(TRANSFER)).height, 7);
+    assert.equal(client.position, OUTCOME.position);
+    assert.deepEqual(paths.map((path) => path.includes("position=5")), [true, true]);
+  }
+});
+
+test("a majority refuses", async (t) => {
+  const client = await connectClient(t, [BAD_SIGNATURE, BAD_SIGNATURE, ACCEPTED]);
+  await assert.rejects(client.submitTransaction(TRANSFER), { name: "RefusedError", code: "bad_signature" });
+});
+
+test("a refusal is not final if a node may hold the transfer", async (t) => {
+  for (const holder of [PENDING, PROXY_ERROR, UNCONFIRMED]) {
+    await assert.rejects((await connectClient(t, [holder, BAD_SIGNATURE, BAD_SIGNATURE])).submitTransaction(TRANSFER), OutcomeUnknownError);
+  }
+});
+
+test("an unconfirmed outcome is not final", async (t) => {
+  const client = await connectClient(t, [UNCONFIRMED], { timeoutMs: 300 });
+  await assert.rejects(client.submitTransaction(TRANSFER), OutcomeUnknownError);
+  assert.equal(client.position, undefined);
+});
+
+test("a replaced chain is reported until it is acknowledged", async (t) => {
+  const client = await connectClient(t, [CHAIN_REPLACED, PROXY_ERROR, UNCONFIRMED], { position: POSITION });
+  await assert.rejects(client.submitTransaction(TRANSFER), ChainReplacedError);
+  assert.equal(client.position, POSITION);
+  client.acknowledgeChainReplacement();
+  assert.equal(client.position, undefined);
+});
+
+test("a token is not sent in plain text", () => {
+  assert.throws(() => new Client(["http://127.0.0.1:1"], { token: "secret" }), /https:/);
+});
+
+test("nonces survive a torn record and a rival header", async (t) => {
+  const directory = mkdtempSync(`${tmpdir()}/snownet-`);
+  t.after(() => rmSync(directory, { recursive: true }));
+  const [first, second] = [{ reference: 7n, receiver: 2, amount: 10n }, { reference: 3n, receiver: 2, amount: 2n ** 64n - 1n }];
+  assert.deepEqual(await new FileNonceStore(`${directory}/nonces`).assignNonce("payer", first, async () => 40n), { payout: first, nonce: 40n });
+  appendFileSync(`${directory}/nonces`, '\0\0\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec');
+  const store = new FileNonceStore(`${directory}/nonces`);
+  assert.deepEqual(await store.assignNonce("payer", second, async () => 0n), { payout: second, nonce: 41n });
+  assert.deepEqual(await store.assignNonce("payer", { ...first, amount: 5n }, async () => 0n), { payout: first, nonce: 40n });
+  await assert.rejects(store.assignNonce("other", first, async () => 0n), /belongs to/);
+});
