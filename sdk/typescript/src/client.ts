@@ -158,8 +158,9 @@ export class Client {
       const options = { query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal, bodyTimeout: Math.ceil(timeoutMs) };
       const response = await request(url, { method, ...options });
       if (response.statusCode !== 200) throw await parseError(response);
-      response.body.on("error", () => {}); // The abort below may come after the reader has gone.
-      for await (const line of query.follow ? createInterface({ input: response.body }) : [await response.body.text()]) {
+      // The abort below raises an error after the loop has stopped listening.
+      const lines = query.follow ? createInterface({ input: response.body }).on("error", () => {}) : [await response.body.text()];
+      for await (const line of lines) {
         clearTimeout(timer);
         const document: Document = JSON.parse(line);
         if (document.code) throw new AttemptError(document.message);
