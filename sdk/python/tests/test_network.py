@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from snownet import Client, FileNonceStore, Payer, Payout, RefusedError, Signer
 
@@ -23,15 +24,16 @@ class NetworkTest(unittest.TestCase):
     def setUpClass(cls):
         cls.directory = cls.enterClassContext(tempfile.TemporaryDirectory())
         cls.addClassCleanup(cls.run_command, "down", "--delete")
-        cls.run_command("up", "--nodes", "5", "--accounts", "10", "--balance", str(BALANCE), "--archive", "2")
+        cls.run_command("up", "--nodes", "5", "--accounts", "10", "--balance", str(BALANCE), "--archive", "2", "--api-tls")
         cls.nodes = cls.run_command("status")["nodes"]
-        cls.options = {}
+        cls.run_command("credential", "issue", "--role", "client", "--name", "shop", "--output", f"{cls.directory}/shop")
+        cls.options = {"token": Path(cls.directory, "shop/token").read_text(), "ca_file": f"{cls.directory}/shop/ca.pem"}
 
     def setUp(self):
         self.client = self.connect_client()
 
-    def connect_client(self):
-        return self.enterContext(Client([node["api_url"] for node in self.nodes], **self.options))
+    def connect_client(self, **options):
+        return self.enterContext(Client([node["api_url"] for node in self.nodes], **self.options | options))
 
     def create_signer(self, account):
         return Signer(self.client.get_network().genesis_hash, self.run_command("keys", "export", str(account))["keys"][0]["seed"])
@@ -78,6 +80,10 @@ class NetworkTest(unittest.TestCase):
         account = self.client.get_account(10)
         self.assertEqual((account.balance, account.public_key), (30, second.public_key))
         self.assertEqual([entry.kind for entry in itertools.islice(self.client.follow_statement(10), 3)], ["open_account", "set_key", "transfer"])
+
+    def test_wrong_token_is_refused(self):
+        with self.assertRaisesRegex(RefusedError, "unauthorized"):
+            self.connect_client(token="wrong").get_network()
 
     def test_bad_payouts_take_no_nonce(self):
         payer = Payer(self.client, self.create_signer(5), 5, FileNonceStore(f"{self.directory}/other-nonces"))

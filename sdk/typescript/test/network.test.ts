@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { after, before, test, type TestContext } from "node:test";
 import { promisify } from "node:util";
@@ -11,14 +11,14 @@ import { Client, type ClientOptions, FileNonceStore, Payer, type Payout, type Re
 const BALANCE = 1_000_000n;
 const directory = mkdtempSync(`${tmpdir()}/snownet-`);
 let nodes: { name: string; api_url: string }[];
-let options: ClientOptions = {};
+let options: ClientOptions;
 
 async function runCommand(...parameters: string[]): Promise<any> {
   return JSON.parse((await promisify(execFile)(process.env.SNOWNET_BINARY!, ["--dir", `${directory}/network`, "--json", ...parameters])).stdout);
 }
 
-function connectClient(t: TestContext): Client {
-  const client = new Client(nodes.map((node) => node.api_url), options);
+function connectClient(t: TestContext, token = options.token): Client {
+  const client = new Client(nodes.map((node) => node.api_url), { ...options, token });
   t.after(() => client.close());
   return client;
 }
@@ -28,7 +28,9 @@ async function createSigner(client: Client, account: number): Promise<Signer> {
 }
 
 before(async () => {
-  await runCommand("up", "--nodes", "5", "--accounts", "10", "--balance", `${BALANCE}`, "--archive", "2");
+  await runCommand("up", "--nodes", "5", "--accounts", "10", "--balance", `${BALANCE}`, "--archive", "2", "--api-tls");
+  await runCommand("credential", "issue", "--role", "client", "--name", "shop", "--output", `${directory}/shop`);
+  options = { token: readFileSync(`${directory}/shop/token`, "utf8"), caFile: `${directory}/shop/ca.pem` };
   nodes = (await runCommand("status")).nodes;
 });
 
@@ -85,6 +87,10 @@ test("it opens an account and replaces its key", async (t) => {
   await assert.rejects(client.submitTransaction(first.signTransfer({ sender: 10, receiver: 4, amount: 20n, nonce: 2n })), { code: "key_replaced" });
   const { balance, publicKey } = await client.getAccount(10);
   assert.deepEqual([balance, publicKey], [30n, second.publicKey]);
+});
+
+test("a wrong token is refused", async (t) => {
+  await assert.rejects(connectClient(t, "wrong").getNetwork(), { code: "unauthorized" });
 });
 
 test("bad payouts take no nonce", async (t) => {
