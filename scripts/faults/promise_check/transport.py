@@ -45,7 +45,7 @@ class NodeClient:
         exchange = Exchange(self.name, purpose, path, list(transfer_ids), time.time())
         try:
             await asyncio.wait_for(self.receive_response(exchange, body), timeout)
-        except (OSError, EOFError, asyncio.TimeoutError):
+        except (TimeoutError, OSError, EOFError):
             pass  # The exchange keeps the status None.
         finally:
             exchange.answered_time = time.time()
