@@ -59,3 +59,4 @@ Seed 413 ended with an archive node that lacked one block, which looked like a l
 could prove it, and both nodes withheld it. `adopt-history` refuses a span that has a hash, and its message named no other remedy. It now names `discard --force`, and the test applies that if the span's last block is lost.
 
 In seed 597 the test expected the superseded copy of a node to run after the current copy had drained.
+Repeating both seeds showed two more gaps of the test: it could not follow an epoch that begins right above a lost block, and it lacked the remedy that `recover` names for a superseded copy without a record.

@@ -204,9 +204,11 @@ func (w *world) copyBlocks(source *nodeProcess) error {
 		head, _ = getHeadPosition(source.status)
 		height, isLaterEpoch = min(head.Height, w.chain.getHeight()), head.Epoch > w.chain.getEpoch()
 	})
-	for ; isLaterEpoch && height > 0; height-- {
+	for childParentID := ""; isLaterEpoch && height > 0; height-- {
 		block, err := api.GetBlock(w.ctx, height)
-		if err != nil {
+		if err != nil && readLocked(w, func() bool { return w.blocks.lost.Contains(height) && childParentID == w.chain.getBlock(height).id }) {
+			break // The epoch begins right above a lost block.
+		} else if childParentID = block.ParentID; err != nil {
 			return err
 		} else if block.Epoch <= readLocked(w, func() uint32 { return w.chain.getBlock(height).epoch }) && block.ID == readLocked(w, func() string { return w.chain.getBlock(height).id }) {
 			break

@@ -267,9 +267,25 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	}
 	if round > 2 {
 		flags = append(flags, "--force", "--trust-snapshot")
+		w.removeSupersededData()
 	}
 	w.recordSurvivingHeight()
 	w.startCommand(operator, w.formatRecovery(append(flags, "--timeout=2m")...)...).wait()
+}
+
+// removeSupersededData gives up each data directory without a record whose node has one on another host, as a refused recovery advises.
+func (w *world) removeSupersededData() {
+	recorded := w.listAllNodeDirectories()
+	for _, target := range w.listHosts(false) {
+		paths, _ := filepath.Glob(filepath.Join(target.directory, "nodes", "n*"))
+		for _, path := range paths {
+			isElsewhere := slices.ContainsFunc(recorded, func(other nodeDirectory) bool { return other.name == filepath.Base(path) && other.machine != target })
+			if isElsewhere && !statefile.Exists(filepath.Join(path, "record.json")) {
+				w.writeLine("test", "deleting %s", path)
+				w.destroyData(target, func() error { return os.RemoveAll(path) })
+			}
+		}
+	}
 }
 
 func (w *world) removeLostHosts(run func(...string) bool) {
