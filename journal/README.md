@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their measurements, and what failed. The figures are those of
 their day; [docs/performance.md](../docs/performance.md) has the current ones.
 
-Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 [cost-of-fixes](cost-of-fixes.md) measures them together, and [weakened-tests](weakened-tests.md) reviews the checks that had been loosened.
 [regression-tests](regression-tests.md) checks that the tests fail without their fixes.
 [open-leads](open-leads.md) lists suspected bugs that nobody has reproduced, and [open-finds](open-finds.md) has scripts that reproduce open ones.

@@ -51,7 +51,7 @@ Decoding thus costs a validator about 0.01 µs more for each transfer, of 3.3 µ
 - My first search decoded every transaction, and took 94 to 151 µs. It now reads only the tag, the sender and the nonce.
 - The file of a lease's pending payments was read by reflection into the payment's struct. With one more field it yielded other payments. Its tests caught that.
 - Deleting the classic rule's constant also deleted its refusal, so `up --consensus classic` silently created a network of the locking rule. Its test caught that too.
-- New block IDs and sizes changed the simulator's timing, which exposed [an old stall among racers](bug-racer-ignores-notice.md#the-remaining-late-seeds).
+- New block IDs and sizes changed the simulator's timing, which exposed [an old stall among racers](bugs/bug-racer-ignores-notice.md#the-remaining-late-seeds).
 - Block times were the wall time of the process's start plus its uptime, so a clock that was corrected later stayed wrong on the chain. Each proposal now reads the wall clock.
 
 ## Room for later work

@@ -4,7 +4,7 @@ These were the current figures while blocks had 4,096 transfers and came every 1
 
 Latency runs from a transfer's scheduled send time to its final answer. Every run uses a new seed,
 1,000,000 accounts with Zipf senders, and 3% double-spends. Every run but those of the goodput curve left nothing pending, and those that were audited passed P1 and P2. A cell with several figures lists every run.
-The builds that were measured synced once for each commit to the log. This release [syncs twice](bug-ambiguous-log-end.md), which the figures do not include.
+The builds that were measured synced once for each commit to the log. This release [syncs twice](bugs/bug-ambiguous-log-end.md), which the figures do not include.
 
 ## One machine
 

@@ -245,7 +245,7 @@ One 32-core machine with one disk, which other tests shared. No run lost an answ
 
 | Run | Commit | Cores | Result |
 | --- | --- | --- | --- |
-| `soak.py` | `950c872` | 8 | Exit 1: 476 transfers late, by up to 69 s, [because `replay` stalled](bug-replay-stalls-on-its-lease.md) |
+| `soak.py` | `950c872` | 8 | Exit 1: 476 transfers late, by up to 69 s, [because `replay` stalled](bugs/bug-replay-stalls-on-its-lease.md) |
 | `soak.py` | `7162692` | 9, beside `churn.py` | Exit 1: slowest 2,315 ms, while the backlog drained. The greatest send lag fell from 1,138 to 116 ms |
 | `churn.py` | `ed97797` | 6, saturated | Exit 1: slowest 15 s, with a send lag of up to 9.6 s. All 1,315 actions completed |
 | `checkpoints.py` | `7162692` | 9, beside `churn.py` | Exit 1: only two kills met a checkpoint, and it needs three |
@@ -259,7 +259,7 @@ A model's own client then sent 140 transfers a second to 540 validators on 26 co
 | --- | --- | --- |
 | None; a fifth paused, killed, on slow links or cut off inbound, in four layouts; cut links; three-way partition | Disk | Under 2 s in 24 of 25 phases. 2,309 ms with a fifth of the nodes, all in the proposer's site, cut off inbound, at 9% idle |
 | A site cut off, which is outside P3 | Disk | 2,170 ms |
-| All killed | Disk | [`fault start` failed](bug-process-ends-during-inspection.md), which ended that run before its comparison with the chain |
+| All killed | Disk | [`fault start` failed](bugs/bug-process-ends-during-inspection.md), which ended that run before its comparison with the chain |
 | All killed, joins, drains, churn, a rolling restart | tmpfs | 826 ms |
 | A fifth wiped | tmpfs | 3,112 ms, at 0% idle |
 | A site evicted, or down during joins, which is outside P3 | tmpfs | 3,967 ms |
@@ -281,7 +281,7 @@ All 2,599 final answers matched the chain, and 836 block IDs matched across node
 | `--proposers 3`, with conflicts at 500 transfers a second | 1,412 ms | 6,127 ms |
 
 Single transfers beside a paused fifth, with idle CPU, took at most 1,426, 1,266 and 1,039 ms in three runs.
-In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is [the borderline proposer](bug-relay-roots.md#a-borderline-proposer).
+In a smaller roster with slow relay roots they took at most 828, 1,408 and 2,051 ms. The last is [the borderline proposer](bugs/bug-relay-roots.md#a-borderline-proposer).
 
 ### The final code
 

@@ -33,7 +33,7 @@ Plain repetition was the least useful. A test that fails once in hundreds of idl
 
 ## What still depended on time
 
-Both were [addressed later](bug-tests-fail-on-stalls.md).
+Both were [addressed later](bugs/bug-tests-fail-on-stalls.md).
 
 - Two tests under the tag `mutation` judge real latency: the comparison above, and the unchanged rolling upgrade with its limit of 2 s.
 - The peer network's tests lose a message if its dial takes 2 s. That happened once, with SIGSTOP and about 100 tests on three cores.

@@ -76,7 +76,7 @@ Three nodes. The case needs `--release-2 BINARY`. It and its control ran once, a
 
 ## Latency: [open_latency.py](../scripts/faults/open_latency.py)
 
-Six nodes in three sites. The case is [narrow-link-delays-site-peer](bug-narrow-link-delays-site-peer.md). It and its control ran once, at the commit that added the script.
+Six nodes in three sites. The case is [narrow-link-delays-site-peer](bugs/bug-narrow-link-delays-site-peer.md). It and its control ran once, at the commit that added the script.
 
 | Case | Trigger | Result | Control | Earlier runs |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ a block shared with the peer at some greater height, and equal epoch numbers. Ab
 | A label with the epoch on each segment | A restore from images forks within an epoch |
 | A Merkle mountain range | A smaller state, but its sibling hashes must be stored and fetched just like lists |
 | Span hashes (chosen) | 27 KB of state and 27 MB of lists a day. One list of 32 KB proves 1,024 blocks |
-| Quarantine whatever does not link | [Tried before](bug-pruned-before-restore-from-quarantine.md): it hid valid blocks. Unknown blocks now stay in place, and each new list or backfilled block decides them anew |
+| Quarantine whatever does not link | [Tried before](bugs/bug-pruned-before-restore-from-quarantine.md): it hid valid blocks. Unknown blocks now stay in place, and each new list or backfilled block decides them anew |
 
 Smaller choices:
 

@@ -5,25 +5,25 @@ Most failed at once. These changes went unnoticed, mostly because a test covered
 
 | Bug | Disabled | Test |
 | --- | --- | --- |
-| [Dashboard](bug-dashboard-false-statements.md) | Keeping a final answer | `TestPageKeepsFinalAnswerOnlyForItsNetwork`. Its wait matched the legend instead of the grid, so it could end before the next poll |
-| [Two operators](bug-two-operators.md) | The second check of a promoted leaver | `TestLeaverPromotedBeforeItsAnnouncementGetsASuccessor` |
-| [History damage](bug-unnoticed-history-damage.md) | The node's scan | `TestArchiveRepairsADamagedBlockThatNoClientReads` |
-| [Dials](bug-dials-exhaust-descriptors.md) | The cap in the real network | `TestDialEvictsAnAttemptAtTheDescriptorBudget` |
-| [Idle connections](bug-agent-idle-connections.md) | The cap in the real agent | `TestAgentClosesTheOldestSilentConnectionAtItsLimit` |
-| [Blocked write](bug-blocked-log-write.md) | The exit timeout of `node` | `TestNodeExitsAfterSIGTERMDuringABlockedRead` |
-| [Early eviction](bug-verdicts-early-eviction.md) | The 3 s where no block was replayed | A new case of `TestQuorumFollowsTheChainsRoster` |
-| [Backfill](bug-run-misses-backfill.md) | The wait at the end of `run` | `TestRunWaitsForAnArchiveThatDoesNotBackfill` |
-| [Interrupted replay](bug-reconcile-interrupted.md) | Exit status 3 of `reconcile` | `TestReconcileExitsUncheckedIfResultsLackARow` |
-| [Unlisted nodes](bug-unlisted-nodes.md) | Exit status 3 of `down` | `TestDownExitsUncheckedIfAHostWithoutListedNodesIsSilent` |
-| [IP versions](bug-mixed-ip-versions-unnamed.md) | The warning in the status | `TestStatusNamesMixedIPVersionsAlthoughAPeerAnswers` |
-| [Resent transfers](bug-resent-old-transfers.md) | The node's use of the budget | `TestHistorySearchWaitsForTheLookupBudget` |
-| [Flapping link](bug-slow-resume-after-flapping-link.md) | The idle timeout of 2 s for downloads | `TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout` |
+| [Dashboard](bugs/bug-dashboard-false-statements.md) | Keeping a final answer | `TestPageKeepsFinalAnswerOnlyForItsNetwork`. Its wait matched the legend instead of the grid, so it could end before the next poll |
+| [Two operators](bugs/bug-two-operators.md) | The second check of a promoted leaver | `TestLeaverPromotedBeforeItsAnnouncementGetsASuccessor` |
+| [History damage](bugs/bug-unnoticed-history-damage.md) | The node's scan | `TestArchiveRepairsADamagedBlockThatNoClientReads` |
+| [Dials](bugs/bug-dials-exhaust-descriptors.md) | The cap in the real network | `TestDialEvictsAnAttemptAtTheDescriptorBudget` |
+| [Idle connections](bugs/bug-agent-idle-connections.md) | The cap in the real agent | `TestAgentClosesTheOldestSilentConnectionAtItsLimit` |
+| [Blocked write](bugs/bug-blocked-log-write.md) | The exit timeout of `node` | `TestNodeExitsAfterSIGTERMDuringABlockedRead` |
+| [Early eviction](bugs/bug-verdicts-early-eviction.md) | The 3 s where no block was replayed | A new case of `TestQuorumFollowsTheChainsRoster` |
+| [Backfill](bugs/bug-run-misses-backfill.md) | The wait at the end of `run` | `TestRunWaitsForAnArchiveThatDoesNotBackfill` |
+| [Interrupted replay](bugs/bug-reconcile-interrupted.md) | Exit status 3 of `reconcile` | `TestReconcileExitsUncheckedIfResultsLackARow` |
+| [Unlisted nodes](bugs/bug-unlisted-nodes.md) | Exit status 3 of `down` | `TestDownExitsUncheckedIfAHostWithoutListedNodesIsSilent` |
+| [IP versions](bugs/bug-mixed-ip-versions-unnamed.md) | The warning in the status | `TestStatusNamesMixedIPVersionsAlthoughAPeerAnswers` |
+| [Resent transfers](bugs/bug-resent-old-transfers.md) | The node's use of the budget | `TestHistorySearchWaitsForTheLookupBudget` |
+| [Flapping link](bugs/bug-slow-resume-after-flapping-link.md) | The idle timeout of 2 s for downloads | `TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout` |
 
 `TestRecoverRefusesBesideAnotherRecovery` and `TestRecoverRecordsTheEpochForANodeThatCannotStart` likewise fail unless the real command
-[registers](bug-concurrent-recover.md) and [announces its epoch](bug-old-epoch-resumed.md).
+[registers](bugs/bug-concurrent-recover.md) and [announces its epoch](bugs/bug-old-epoch-resumed.md).
 
 ## Gaps
 
-- The 600 validators of `TestPausedRelayRootsKeepP3` keep P3 without [the relay's fix](bug-relay-roots.md) too. With 2,000, one of three seeds misses it without the fix
+- The 600 validators of `TestPausedRelayRootsKeepP3` keep P3 without [the relay's fix](bugs/bug-relay-roots.md) too. With 2,000, one of three seeds misses it without the fix
   and keeps it with the fix. CI does not run that size. `TestRootsAndTheirReplacementsAreNotInOneFifthOfTheSlots` fails without the new choice of roots.
-- CI does not run [checkpoints.py](bug-checkpoints-script.md).
+- CI does not run [checkpoints.py](bugs/bug-checkpoints-script.md).

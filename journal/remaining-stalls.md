@@ -9,11 +9,11 @@ In each, the stalled validators see exactly what they would see in a second case
 
 | Known issue | The case that looks the same |
 | --- | --- |
-| [confirmed-false-epoch](bug-false-epoch.md) | The sender is the only survivor of a recovery, and its first block has not arrived |
-| [false-claim-outlasts-restart](bug-dispute-outlasts-canary.md) | The claimant is the only witness of a restored quorum, and its receipt was lost |
-| [copy-with-wiped-node](bug-copy-with-wiped-node.md) | The others were restored from older backups, and the intact disk is only unmounted |
-| [lost-key-beside-stopped-fifth](bug-disk-loss-during-roster-change.md) | The stopped validator runs behind a partition. Two of five are missing, and a quorum of three would share one validator where the fault model needs two |
-| [disk-loss-during-roster-change](bug-disk-loss-during-roster-change.md), with two lost keys of three | Both keys run behind a partition, and have decided another block |
+| [confirmed-false-epoch](bugs/bug-false-epoch.md) | The sender is the only survivor of a recovery, and its first block has not arrived |
+| [false-claim-outlasts-restart](bugs/bug-dispute-outlasts-canary.md) | The claimant is the only witness of a restored quorum, and its receipt was lost |
+| [copy-with-wiped-node](bugs/bug-copy-with-wiped-node.md) | The others were restored from older backups, and the intact disk is only unmounted |
+| [lost-key-beside-stopped-fifth](bugs/bug-disk-loss-during-roster-change.md) | The stopped validator runs behind a partition. Two of five are missing, and a quorum of three would share one validator where the fault model needs two |
+| [disk-loss-during-roster-change](bugs/bug-disk-loss-during-roster-change.md), with two lost keys of three | Both keys run behind a partition, and have decided another block |
 | lost-manifest-blocks-kept-nonces | The lost manifest recorded those rows as paid under other nonces |
 
 That does not cover a second validator that loses its disk while it joins. Its entry lists a rule that would be safe, and why it was not built.
@@ -24,7 +24,7 @@ That does not cover a second validator that loses its disk while it joins. Its e
 | --- | --- |
 | [shared-gap-pool-exhausted](nonce-window.md) | Bounded memory cannot guarantee every account many gaps, so some number of accounts always empties the pool. A reserve for small borrowers would raise that number from 33 to thousands. The pool is part of rule version 2, so it needs a new version |
 | [wrong-base-span-hash](archive-set.md) | A change that replaces a span's hash, or 34 MB of headers for one read |
-| [distant-site-resumes-late](bug-distant-site-resumes-late.md) | One call for the survey, the headers and the first blocks, instead of eight round trips |
+| [distant-site-resumes-late](bugs/bug-distant-site-resumes-late.md) | One call for the survey, the headers and the first blocks, instead of eight round trips |
 
 ## Saturated cores
 

@@ -1,6 +1,6 @@
 # One copy of the public keys on a machine
 
-**Problem.** Each validator copied `accounts.bin` into its own memory, since [a mapping of the file](bug-accounts-file-changed-in-place.md) had let a changed key reach running nodes.
+**Problem.** Each validator copied `accounts.bin` into its own memory, since [a mapping of the file](bugs/bug-accounts-file-changed-in-place.md) had let a changed key reach running nodes.
 That is 1.2 GB each at 30,000,000 accounts. A key is read for every signature and every verdict, so a read should stay at one cache miss.
 
 | Option | Private memory | A read | If the file changes |

@@ -64,6 +64,6 @@ On 496 machines the network collapsed while the median machine had a third of it
 A log-normal share with σ = 0.95 fits those three. The model takes it from the time in which a machine is runnable, in exponential slices of 3 ms. The slice and the share's lifetime of 30 s are guesses.
 The unit costs were fitted on machines that lost time too, so the median's 5% now counts twice.
 
-The sync of the log's end is charged half of a commit's CPU and disk time. That too is a guess, between the [0 to 0.9 ms a block](bug-ambiguous-log-end.md) measured on one large machine and a whole commit.
+The sync of the log's end is charged half of a commit's CPU and disk time. That too is a guess, between the [0 to 0.9 ms a block](bugs/bug-ambiguous-log-end.md) measured on one large machine and a whole commit.
 
 The simulator used to send each transfer to a random validator, while the SDK sends runs to two. That decides how many validators pool tallies, so both are now modelled.

@@ -75,7 +75,7 @@ Models that read the history named ten tests as weaker than their first versions
 | `CopiedDisksWaitFor…` | It erases the witnesses' receipts | That keeps its original case, in which they had none. With receipts the five nodes stall, which is a known issue. Its expected failure now requires that cause, and otherwise the original assertion |
 | Audit's fake network | Drained nodes stopped answering, because its roster kept them | They answer again and leave the roster; a second test has them exit. Paused and stopped nodes stay silent, as real ones do |
 | `StartKeepsManuallyRetiredArchives` | It creates the `archives` file, without which the edit is still dropped | Unchanged. The mock lacks a file that a real node writes once it knows a name to retire. Keeping the list without it would retire a returned archive node |
-| `PeerWithAnotherProtocolVersionIsNamed` | The sender is a known peer | Unchanged. The original asserted [a bug](bug-forged-version-warning.md). It has one datagram and the same deadline |
+| `PeerWithAnotherProtocolVersionIsNamed` | The sender is a known peer | Unchanged. The original asserted [a bug](bugs/bug-forged-version-warning.md). It has one datagram and the same deadline |
 | The planted sampling bug | `TestChaosWithFixedRoster` no longer catches it | Unchanged. The same checker catches it with the same message in a story, and `TestChaosWithRosterChanges` also fails. Which seeds do changes with the engine's timing, so CI does not rely on them |
 
 An expected failure could also pass for another reason than its known issue. Those that took any error, stall or delay now require the cause, or bound the delay.
@@ -122,8 +122,8 @@ A model that read the history judged four tests weaker than in release 2. A mode
 
 | Test | Weakness | Now | What it hid |
 | --- | --- | --- | --- |
-| The simulator's crash | It kept the latest receipts | They are written every 100 ms and synced every 5 s and at a stop. A crash is a kill or a power loss, and a copy of a disk has only the synced ones | No wrong answer in 25,500 runs of `chaos` and `churn`. Beyond the fault model, a restored quorum [forks](bug-restarted-witness.md) if its only witness lost power just after the snapshots, and not if that was only killed. `restoreTwoOfSix` now kills its nodes, since its stories need the witnesses' receipts |
-| `needsRecover` | An abstaining old disk counted as a lost key | It does not. Release 2 replaced such a key at once, so its checker excused the same faults | Seven of those runs stall, in rosters of 5 to 51, and all seven pass with the former excuse. `TestChainSurvivesADiskLossWhileAnOldDiskAbstains` is the expected failure. The [rules for case 4](bug-disk-loss-during-roster-change.md#what-is-left) fail here for the same reasons |
+| The simulator's crash | It kept the latest receipts | They are written every 100 ms and synced every 5 s and at a stop. A crash is a kill or a power loss, and a copy of a disk has only the synced ones | No wrong answer in 25,500 runs of `chaos` and `churn`. Beyond the fault model, a restored quorum [forks](bugs/bug-restarted-witness.md) if its only witness lost power just after the snapshots, and not if that was only killed. `restoreTwoOfSix` now kills its nodes, since its stories need the witnesses' receipts |
+| `needsRecover` | An abstaining old disk counted as a lost key | It does not. Release 2 replaced such a key at once, so its checker excused the same faults | Seven of those runs stall, in rosters of 5 to 51, and all seven pass with the former excuse. `TestChainSurvivesADiskLossWhileAnOldDiskAbstains` is the expected failure. The [rules for case 4](bugs/bug-disk-loss-during-roster-change.md#what-is-left) fail here for the same reasons |
 | `RacersThatAllCannotRelayMakeRoom` | Any racer could be demoted | It names one by the documented rule: the first whose acknowledgement the backup has missed, or else the first. Always demoting the first, or the last, fails it | Nothing. The original expectation, the first racer, is wrong in 12 of 60 seeds, and the racer of the backup's site in 8. But 1 seed in 100 misses 2 s, which the README did not say: `late-if-no-racer-can-relay`. We tried no fix |
 | `PeerWithAnotherProtocolVersionIsNamed` | The probe had 15 s | The real timeout, on a clock that stands still while the process does | Nothing. A probe of 2.3 s fails it. It passed 30 runs with the race detector, beside 16 busy loops on four cores and with six suspensions of 3 s |
 

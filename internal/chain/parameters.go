@@ -11,7 +11,7 @@ import (
 type Rule string
 
 // Locking is the only rule: Snowball preferences, with votes and locks in ballots. Textbook Snowman keeps no
-// locks, so it can fork. See journal/bug-classic-rule-forks.md.
+// locks, so it can fork. See journal/bugs/bug-classic-rule-forks.md.
 const Locking Rule = "locking"
 
 // Evidence names what finalizes a block under the locking rule.

@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools.
 
 **Fix.** A drained node is skipped only if its host reports that it has no record, or `--destroyed` names it. Otherwise its disk is listed as unreadable. A start from the genesis also needs an answer from each host without listed nodes, since it may hold an unlisted copy.
 
-**What is left.** If another disk holds a block, the confirmation lists a silent drained disk as lost, and `recover` does not refuse. That is no bug: [step 1](../docs/recovery.md#recover-from-the-loss-of-disks) counts an unreachable disk as lost, and a drained node cannot vote for a second chain.
+**What is left.** If another disk holds a block, the confirmation lists a silent drained disk as lost, and `recover` does not refuse. That is no bug: [step 1](../../docs/recovery.md#recover-from-the-loss-of-disks) counts an unreachable disk as lost, and a drained node cannot vote for a second chain.
 
 **Cost.** A dead host must be named with `--destroyed` for that start.
 

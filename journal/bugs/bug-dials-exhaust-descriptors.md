@@ -23,4 +23,4 @@ When the cap is reached, a peer that many calls dial at once may need a further 
 ## Test
 
 `TestAttemptsToSilentPeerAreBoundedAndSpareOtherPeers`.
-`TestDialEvictsAnAttemptAtTheDescriptorBudget` was [added later](regression-tests.md).
+`TestDialEvictsAnAttemptAtTheDescriptorBudget` was [added later](../regression-tests.md).

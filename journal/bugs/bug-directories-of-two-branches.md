@@ -1,6 +1,6 @@
 # A data directory with parts of two branches
 
-Both were suspected from the [random test](random-data-loss.md), and then reproduced.
+Both were suspected from the [random test](../random-data-loss.md), and then reproduced.
 
 **A log beside a later snapshot of another branch was pruned without a report.** The store compared the two only if the log continued above the snapshot. Pruning assumed that the history had every accepted block, which holds only for blocks that
 this disk executed. Now a segment that an earlier process wrote is deleted only if each block that it accepted is linked to the snapshot, is in the history, or is a proven ancestor. Any other goes to the quarantine. That costs up to two header

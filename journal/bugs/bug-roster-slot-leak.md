@@ -12,6 +12,6 @@ The table is part of the state that rule version 2 hashes, so the allocation of 
 
 Either does more harm than the bug. Unused entries count in no quorum, new names take them, and the table is capped at 20,000.
 
-**Fix.** From [format 1](chain-format.md) on, a join takes any reusable entry of its name.
+**Fix.** From [format 1](../chain-format.md) on, a join takes any reusable entry of its name.
 
 **Tests.** `TestNodeThatKeepsReturningWithANewKeyReusesItsSlots`, and `TestFormat0KeepsItsAllocationOfSlots`.

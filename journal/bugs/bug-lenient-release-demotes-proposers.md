@@ -13,7 +13,7 @@ Found by a model that tested the core. One invalid transfer on such a canary mad
 ## Still open: `lenient-validators-replace-proposer`
 
 A second such validator believes the notice, and may take over with a valid block. The correct proposer then ranked last for 10 s, as silent.
-Since [the one failure detector](failure-detector.md), a takeover without a valid notice demotes nobody. That passed 40 seeds, and we closed the issue too early: a later build failed in seed 22. There the lenient backups' rival blocks kept the proposer from proposing, and a correct backup found it late.
+Since [the one failure detector](../failure-detector.md), a takeover without a valid notice demotes nobody. That passed 40 seeds, and we closed the issue too early: a later build failed in seed 22. There the lenient backups' rival blocks kept the proposer from proposing, and a correct backup found it late.
 Demoting and fencing the sender of a notice with an invalid signature only moved the first failure to seed 63, and is not in the code. P3 holds in that test, `TestForgedTransferAmongSeveralLenientValidators`.
 
 **An attempt, undone.** A validator that had refuted a notice did not demote its target for a takeover within 32 blocks. The first failing seed moved from 2 to 16, where a correct backup accused the proposer itself.

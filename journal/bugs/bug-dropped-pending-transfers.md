@@ -1,6 +1,6 @@
 # A snapshot catch-up and a drain dropped `pending` transfers
 
-The first was known from [the promise check](promise-check.md). A model that tested histories reproduced it with 4,000 transfers, and found the second.
+The first was known from [the promise check](../promise-check.md). A model that tested histories reproduced it with 4,000 transfers, and found the second.
 
 **Cause.** The pending transfers lived in the engine, which a node replaces after a snapshot, a cancelled drain or a new key. A drain did not wait for transfers outside their nonce window, and gave them to nobody.
 

@@ -1,6 +1,6 @@
 # Tests that failed when the machine stalled
 
-Found by a model that read [the earlier search](flaky-tests.md), which had left them.
+Found by a model that read [the earlier search](../flaky-tests.md), which had left them.
 
 **How it showed.** We stopped each test of the peer network for 2.2 s after every 50 ms. Twelve failed: a queued message expired, or a dial or probe timed out.
 The unchanged rolling upgrade exits 1 when all its processes stop for 2.2 s. The slowdown test compared runs that met different load.
@@ -25,4 +25,4 @@ Sustained starvation without any gap of 200 ms is not excused.
 
 **Cost.** Three unexported fields in `p2p.Config`.
 
-**Later.** Other models judged the excuses for measured stalls weaker than the original tests. The monitor, those excuses and the repeated datagram are [gone](weakened-tests.md#second-pass).
+**Later.** Other models judged the excuses for measured stalls weaker than the original tests. The monitor, those excuses and the repeated datagram are [gone](../weakened-tests.md#second-pass).

@@ -1,6 +1,6 @@
 # P3 is missed on saturated cores, and under the classic rule (open)
 
-Known from [dense runs](dense-runs.md) and [overload](overload.md). A model that tested histories reproduced the miss after a heal, at 96% CPU.
+Known from [dense runs](../dense-runs.md) and [overload](../overload.md). A model that tested histories reproduced the miss after a heal, at 96% CPU.
 
 We looked for a fault of logic with `snownet sim load` at 5,000 transfers/s, and found none beyond those of [the relay](bug-relay-roots.md). CPU is the median machine's mean over the whole run, including any stall.
 

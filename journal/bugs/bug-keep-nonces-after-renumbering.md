@@ -24,7 +24,7 @@ Continuing a trace reads it once or twice more, and can double the look-ups if i
 
 **Test.** `TestKeepNoncesRefusesRowsThatWerePaidUnderOtherNonces`, `TestKeepNoncesFinishesItsOwnCutReplay`, and `TestKeepNoncesAfterACutReplayPaysNoRowTwice`, whose case with a shift is an expected failure. So is `TestKeepNoncesFindsEveryRenumberedRow`.
 
-**A third attempt, undone.** 79f3563 let a sender that begins at its next nonce keep all its nonces, as release 2 does, up to a quarter of the nonce window. The cases of [payments.py](payment-identity.md) then paid each row once.
+**A third attempt, undone.** 79f3563 let a sender that begins at its next nonce keep all its nonces, as release 2 does, up to a quarter of the nonce window. The cases of [payments.py](../payment-identity.md) then paid each row once.
 The next tester found three bugs in it, each of which release 2 has too:
 
 - The limit counted one trace, so four plain replays used up the network's shared gaps for good. A fifth left 83 of 600 rows pending.

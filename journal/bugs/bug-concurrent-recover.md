@@ -12,4 +12,4 @@ Operators in different directories meet at the survivors: each accepts one annou
 **Cost.** A second `recover` fails at once, and commands that start nodes wait while one is at its prompt. Each survivor's disk is read once more.
 
 **Tests.** `TestRecoveryIsExclusiveAndOnlyAnotherCommandsDownCancelsIt`, `TestNodeTakesOneAnnouncementForEachEpoch`.
-`TestRecoverRefusesBesideAnotherRecovery` was [added later](regression-tests.md).
+`TestRecoverRefusesBesideAnotherRecovery` was [added later](../regression-tests.md).

@@ -22,4 +22,4 @@ One more column. Older files lack it, and [need their trace](bug-incomplete-rele
 ## Test
 
 `TestReconcileNamesTheRowsThatAnInterruptionLeftOut` in `internal/load/replay`.
-`TestReconcileExitsUncheckedIfResultsLackARow` was [added later](regression-tests.md).
+`TestReconcileExitsUncheckedIfResultsLackARow` was [added later](../regression-tests.md).

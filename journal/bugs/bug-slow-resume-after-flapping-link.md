@@ -23,4 +23,4 @@ A holder that needs over 2 s to begin a reply is skipped while others work. Six 
 ## Test
 
 `TestIdleTimeoutEndsCallWithoutResponse` and `TestSlowModeStartsOnlyOnceEveryHolderTimesOut`.
-`TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout` was [added later](regression-tests.md).
+`TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout` was [added later](../regression-tests.md).

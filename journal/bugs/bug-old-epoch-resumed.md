@@ -19,4 +19,4 @@ Reading `reserved-epoch.json` in the node: an earlier release may have left a re
 So it does after a restore of all data directories from before a recovery. An agent of an earlier release cannot write the record, so there the node learns the epoch only by running in it.
 
 **Tests.** `TestQuorumOfAnEndedEpochDoesNotServe`, `TestReturningDiskLosesAKeyThatWasReplaced`, `TestNodeTakesOneAnnouncementForEachEpoch`.
-`TestRecoverRecordsTheEpochForANodeThatCannotStart` was [added later](regression-tests.md).
+`TestRecoverRecordsTheEpochForANodeThatCannotStart` was [added later](../regression-tests.md).

@@ -1,6 +1,6 @@
 # checkpoints.py crashed with three validators
 
-Found in a [short trial](fault-runs.md#after-the-rewrite-of-the-engine).
+Found in a [short trial](../fault-runs.md#after-the-rewrite-of-the-engine).
 
 **Cause.** Each of the three sites got an archive, so the peak disk use of the other nodes was the maximum of an empty list.
 

@@ -54,7 +54,7 @@ Cases 3 and 4 are not proved impossible. We examined these rules, on paper only,
 ## The simulator's excuse
 
 A stall is excused only if lost keys leave the next height without a quorum, and the change was proposed before the last loss or within a second after it. That covers case 3, and several losses during one change.
-A spare that has not left counts towards that quorum, so case 1 is not excused. An exposed old disk used to count as lost during its abstention, and [no longer does](weakened-tests.md#the-simulators-receipts-and-excuses). Case 2 has no excuse.
+A spare that has not left counts towards that quorum, so case 1 is not excused. An exposed old disk used to count as lost during its abstention, and [no longer does](../weakened-tests.md#the-simulators-receipts-and-excuses). Case 2 has no excuse.
 
 ## Tests
 

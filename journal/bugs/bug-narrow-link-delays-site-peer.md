@@ -11,7 +11,7 @@ It showed in 7 of 7 runs, 6 of 6 on release 2, and 0 of 6 controls. Nine nodes s
 A diagnostic build that ignores sources in the same site was late in 0 of 12 runs. That is no fix, since a network with one site needs them.
 
 **Fix.** A node fetches from a peer that is degraded, or was demoted for its lateness, only if no other has named the block, and moves an open request away from it.
-With [the one failure detector](failure-detector.md) alone the site peer took 2.38 to 2.42 s in 4 of 4 runs. With the fix, the slowest transfer of six runs took 0.92 s.
+With [the one failure detector](../failure-detector.md) alone the site peer took 2.38 to 2.42 s in 4 of 4 runs. With the fix, the slowest transfer of six runs took 0.92 s.
 
 **Failed attempts.** They reacted to the node's own timeouts, which each late block restarted.
 

@@ -15,4 +15,4 @@ host that the directory lacks. The advice says that disks are lost only if all m
 **Cost.** A dead host without nodes now delays a command's first observation as one with nodes does, and makes `down` exit 3 until it is removed.
 
 **Tests.** `TestDownAndUpCoverAnotherOperatorsNodes` and `TestSilentHostWithoutListedNodesMayHoldTheArchive` in `internal/operator/cluster`.
-`TestDownExitsUncheckedIfAHostWithoutListedNodesIsSilent` was [added later](regression-tests.md).
+`TestDownExitsUncheckedIfAHostWithoutListedNodesIsSilent` was [added later](../regression-tests.md).

@@ -13,4 +13,4 @@ Found by models that tested storage and other projects' public bug reports.
 **Cost.** Lines beyond 1 MiB are dropped while the destination is blocked, and a later line gives their number. The kernel may still hold a process whose thread is in an uninterruptible call.
 
 **Tests.** `TestBlockedLogBlocksNoCallerAndReportsDroppedLines`, `TestNodeExitsAlthoughItsDiskHangs`.
-`TestNodeExitsAfterSIGTERMDuringABlockedRead` was [added later](regression-tests.md).
+`TestNodeExitsAfterSIGTERMDuringABlockedRead` was [added later](../regression-tests.md).

@@ -1,6 +1,6 @@
 # The audit was silent while it read a large results file
 
-Found in an [hour of churn](changing-fleet.md), whose 3 GB of results took ten minutes without any output.
+Found in an [hour of churn](../changing-fleet.md), whose 3 GB of results took ten minutes without any output.
 
 **Cause.** Only the download of blocks reported progress.
 

@@ -14,4 +14,4 @@ sees a bad sector only once the page has left it.
 **Cost.** Up to 8 MiB/s of reads on an archive. `generate` needs the history's size on disk for each archive of its host.
 
 **Tests.** `TestScrubFindsDamageThatNoClientReads`, `TestArchivesOfOneHostShareNoFile`.
-`TestArchiveRepairsADamagedBlockThatNoClientReads` was [added later](regression-tests.md).
+`TestArchiveRepairsADamagedBlockThatNoClientReads` was [added later](../regression-tests.md).

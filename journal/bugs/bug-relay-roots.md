@@ -14,7 +14,7 @@ Found by a model that tested large networks: 2 to 4 s with the oldest fifth of 2
 
 ## A borderline proposer
 
-Fixed since by [the one failure detector](failure-detector.md) and [degraded links](degraded-links.md): the slowest of 200 seeds took 1.5 s, and the run on 20 real validators 1.6 s. The rest of this section is from before.
+Fixed since by [the one failure detector](../failure-detector.md) and [degraded links](../degraded-links.md): the slowest of 200 seeds took 1.5 s, and the run on 20 real validators 1.6 s. The rest of this section is from before.
 
 With 90 to 100 ms of delay each way and 10 to 15% loss on that fifth, the proposer passes its probes for seconds. It doubles the block interval and the timeouts that follow it. A transfer that loses a packet and then meets the late demotion takes up to 2.3 s, in 2 to 8% of the simulator's seeds, against 8 of 12 before. The `sickness` family shows such a miss, by up to 0.2 s, about once in 4,000 seeds, before and after these changes: a proposer with a lossy link or a slow core. A shorter probe timeout would risk demoting healthy proposers on busy cores, and we did not try it. `TestP3WithAProposerThatBarelyPassesItsProbes` was the expected failure.
 

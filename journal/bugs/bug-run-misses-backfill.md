@@ -1,6 +1,6 @@
 # A rehearsal passed archives that do not backfill
 
-Found by the model that planted bugs for [the release verdicts](release-verdicts.md).
+Found by the model that planted bugs for [the release verdicts](../release-verdicts.md).
 
 ## How it showed
 
@@ -21,4 +21,4 @@ The rolling upgrade takes about 2 minutes, and up to 100 MiB of disk for each no
 ## Test
 
 `TestArchiveMustFinishItsBackfill` in `internal/verify/scenario`.
-`TestRunWaitsForAnArchiveThatDoesNotBackfill` was [added later](regression-tests.md).
+`TestRunWaitsForAnArchiveThatDoesNotBackfill` was [added later](../regression-tests.md).

@@ -22,4 +22,4 @@ None.
 ## Test
 
 `TestBootstrapAddressOfOtherIPVersionIsNamedDespiteOtherPeers`.
-`TestStatusNamesMixedIPVersionsAlthoughAPeerAnswers` was [added later](regression-tests.md).
+`TestStatusNamesMixedIPVersionsAlthoughAPeerAnswers` was [added later](../regression-tests.md).

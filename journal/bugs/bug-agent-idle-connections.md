@@ -22,4 +22,4 @@ A flood of over 1,024 connections within one handshake can close an operator's c
 ## Test
 
 `TestOnlyOldestUnusedConnectionIsClosed`.
-`TestAgentClosesTheOldestSilentConnectionAtItsLimit` was [added later](regression-tests.md).
+`TestAgentClosesTheOldestSilentConnectionAtItsLimit` was [added later](../regression-tests.md).

@@ -12,7 +12,7 @@ Found by a model that tested consensus and membership. The stall was shown by a 
 
 **The attempt.** We logged each preference as a vote and counted only durable ones, and let a failed round move the preference only if α of the sample had stated one. Of 1,500 `chaos` seeds with 3 to 12 validators, one still forked:
 seed 992, with four validators and three proposers, 630 ms after the start and before any fault. Without a lock, nothing keeps a validator with a preference on which a peer is finalizing. Another 201 seeds stalled;
-we did not separate those that merely lacked 75% of their keys. Never moving without α [stalls on an even split](consensus-rule.md#the-classic-rule-stalled-on-an-even-split), and adding locks gives the default rule.
+we did not separate those that merely lacked 75% of their keys. Never moving without α [stalls on an even split](../consensus-rule.md#the-classic-rule-stalled-on-an-even-split), and adding locks gives the default rule.
 
 **Fix.** Real nodes no longer run the rule. `up`, `generate` and scenarios refuse it for a new network, and a genesis that names it runs the locking rule, whose quorum is the one that the checks use. `snownet sim measure --consensus classic` keeps the baseline.
 

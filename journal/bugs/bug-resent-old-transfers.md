@@ -14,4 +14,4 @@ A block that was downloaded for one look-up answers the others in it.
 **Cost.** A node's clients get at most a quarter of its time for look-ups, disk waits included. Look-ups that a node serves to peers are outside that budget, and limited to 16 at a time.
 
 **Tests.** `TestLookupsGetAQuarterOfTheTime`, `TestLookupsOfABatchTimeOutOnlyWithoutProgress`, `TestLookupsInOneBlockShareItsDownload`.
-`TestHistorySearchWaitsForTheLookupBudget` was [added later](regression-tests.md).
+`TestHistorySearchWaitsForTheLookupBudget` was [added later](../regression-tests.md).

@@ -17,4 +17,4 @@ host refuses an action whose announcement is over 2 minutes old.
 **Tests.** In `internal/operator/cluster`: `TestTwoOperatorsDrainsKeepAnArchive`, `TestTwoOperatorsRestartsKeepTheQuorum` and
 `TestHostRefusesADrainWhoseAnnouncementHasExpired`, which all hold one command between its decision and its action, and
 `TestDrainOfAnUnmanagedNodeIsAnnouncedOnTheHosts`.
-`TestLeaverPromotedBeforeItsAnnouncementGetsASuccessor` was [added later](regression-tests.md).
+`TestLeaverPromotedBeforeItsAnnouncementGetsASuccessor` was [added later](../regression-tests.md).
