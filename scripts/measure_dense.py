@@ -19,6 +19,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -70,6 +71,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-ifma", action="store_true", help="verify signatures as a processor without AVX-512 does")
     parser.add_argument("--steal", action="store_true", help="take a changing share from each host, as a hypervisor does; needs CAP_SYS_NICE")
     parser.add_argument("--no-agents", action="store_true", help="pin the validators of a one-machine network, which then do not know that they share cores")
+    parser.add_argument("--fail-proposer", choices=["pause", "kill"], help="stop the proposer's host for 3 s in each run")
     parser.add_argument("--no-audit", action="store_true")
     parser.add_argument("--profile", type=Path, help="save `perf record -g` of all cores at the last rate to this file")
     parser.add_argument("--after", help="run this shell command at the end, with the network's directory in $NETWORK")
@@ -164,7 +166,10 @@ class Network:
             duration = max(0.0, start + WARM_UP_SECONDS + seconds - time.time())
             cores = ",".join(map(str, self.arguments.host_cores + self.arguments.client_cores))
             profiler = ["perf", "record", "-q", "-g", "-F", "499", "-C", cores, "-o", str(profile_path)] if profile_path else []
+            fault = threading.Timer(duration / 4, self.fail_proposer_host)
+            fault.start()
             subprocess.run([*profiler, "sleep", str(duration)], check=True)
+            fault.join()
             elapsed, after = time.time() - began_at, self.take_samples()
             output, errors = replay.communicate()
         if not output:
@@ -181,6 +186,15 @@ class Network:
             print(" ", "\n  ".join(failures) or audit.stderr)
             is_passed = is_passed and audit.returncode == 0
         return Cost(summary["accepted_per_second"] * (1 + summary["rejected"] / max(1, summary["accepted"])), statistics.median(shares), shares[-1]), is_passed
+
+    def fail_proposer_host(self) -> None:
+        if not self.arguments.fail_proposer:
+            return
+        with urllib.request.urlopen(f"{self.nodes[0]['api_url']}/v1/status", timeout=30) as response:
+            proposer_name = json.load(response)["proposer"]
+        host = next(node["host"] for node in self.nodes if node["name"] == proposer_name)
+        self.require_command("fault", self.arguments.fail_proposer, *(node["name"] for node in self.nodes if node["host"] == host), "--for", "3s")
+        self.nodes = json.loads(self.require_command("status", "--json"))["nodes"]
 
     def print_costs(self, changes: list[Sample], elapsed: float) -> None:
         def sum_counter(name: str) -> float:
