@@ -28,7 +28,7 @@ func NewBlock(header Header, changes []RosterChange, transfers []Transfer, parts
 		panic("chain: the header of a new block has no rule version")
 	}
 	if header.Format < Format1 {
-		parts = nil
+		parts, header.AvoidedRanks, header.NextAvoidedRanks = nil, 0, 0
 	}
 	size := header.Size() + 8 + getMaxPartsSize(parts)
 	for i := range transfers {

@@ -25,15 +25,16 @@ const (
 	format0HeaderSize = rules1HeaderSize + len(Hash{}) + 8 + 1 + 3*8 + 2 + 4
 	formatPrefixSize  = 2
 	// MaxHeaderSize is the encoded size of a Header from Format1 on.
-	MaxHeaderSize = formatPrefixSize + format0HeaderSize
+	MaxHeaderSize = formatPrefixSize + format0HeaderSize + 2*4
 )
 
 // Header is the fixed-size part of a block, whose ID is the hash of these bytes. Format0 lacks
-// the first line, and Rules1 also the last.
+// the first line and the last, and Rules1 also the one before that.
 //
 //	FormatMarker(1) format(1)
 //	rules(1) height(8) epoch(4) proposer(8) position(4) parent(32) digest(32) snapshot(32) body(32)
 //	outcomes(32) time(8) flags(1) process(8) successor(8) successorProcess(8) interval(2) undecidedTransfers(4)
+//	avoidedRanks(4) nextAvoidedRanks(4)
 type Header struct {
 	Format FormatVersion
 	// Rules is the version under which the block is valid and is executed.
@@ -72,6 +73,9 @@ type Header struct {
 	IntervalMs uint16
 	// UndecidedTransfers counts those of this block and of its ancestors that its proposer had not decided.
 	UndecidedTransfers uint32
+	// AvoidedRanks has the bit of each of the first ranks that the child's roles pass over for its load, and
+	// NextAvoidedRanks those of the term after the child's. Both are zero in Format0.
+	AvoidedRanks, NextAvoidedRanks uint32
 }
 
 // BlockFlags is a set of the following bits.
@@ -129,7 +133,10 @@ func (h *Header) AppendEncoded(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Successor))
 	buffer = binary.BigEndian.AppendUint64(buffer, h.SuccessorProcess)
 	buffer = binary.BigEndian.AppendUint16(buffer, h.IntervalMs)
-	return binary.BigEndian.AppendUint32(buffer, h.UndecidedTransfers)
+	if buffer = binary.BigEndian.AppendUint32(buffer, h.UndecidedTransfers); h.Format == Format0 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, h.AvoidedRanks), h.NextAvoidedRanks)
 }
 
 // DecodeHeader decodes the header at the start of data, and returns the block's ID.
@@ -152,6 +159,9 @@ func DecodeHeader(data []byte) (header Header, id Hash, err error) {
 		header.Flags, header.Process = BlockFlags(reader.ReadUint8()), reader.ReadUint64()
 		header.Successor, header.SuccessorProcess = ValidatorID(reader.ReadUint64()), reader.ReadUint64()
 		header.IntervalMs, header.UndecidedTransfers = reader.ReadUint16(), reader.ReadUint32()
+	}
+	if header.Format >= Format1 {
+		header.AvoidedRanks, header.NextAvoidedRanks = reader.ReadUint32(), reader.ReadUint32()
 	}
 	reader.ReadRest()
 	if err := reader.Finish(); err != nil {

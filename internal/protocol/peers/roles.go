@@ -46,6 +46,7 @@ type roleState struct {
 	term, nextTerm     uint64
 	incumbent          chain.ValidatorID
 	hasIncumbentFailed bool
+	avoidedRanks       uint32
 	rosterFrom         uint64
 	// current is for the height after the tip, and next for handoverBlocks later.
 	current, next proposer.Roles
@@ -83,19 +84,21 @@ func (v *View) refreshRoles() {
 	slot, isMember := v.roster.FindSlot(incumbent)
 	// A notice moves the routes at once, so the backlog reaches the backup while that waits for the fence. The fenced proposer itself may still hand over.
 	hasFailed := isMember && (isInvalid || !v.IsSelf(slot) && (v.IsFenced(incumbent) || !v.live[slot] && v.isNextBlockLate()))
+	avoidedRanks := tip.GetHeader().AvoidedRanks
 	termLength := proposer.GetTermLength(v.step.Parameters)
 	term, nextTerm, rosterFrom := height/termLength, (height+min(handoverBlocks, termLength-1))/termLength, v.roster.ListSpans(height)[0].From
-	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && hasFailed == r.hasIncumbentFailed && rosterFrom == r.rosterFrom {
+	if !r.isStale && term == r.term && nextTerm == r.nextTerm && incumbent == r.incumbent && hasFailed == r.hasIncumbentFailed && avoidedRanks == r.avoidedRanks && rosterFrom == r.rosterFrom {
 		return
 	}
 	isNewTerm := r.current.Proposers == nil || nextTerm != r.nextTerm || term != r.term
 	if r.current.Proposers == nil || term != r.term {
 		v.findUnsuitable()
 	}
-	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable, HasIncumbentFailed: hasFailed}
-	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, hasIncumbentFailed: hasFailed, rosterFrom: rosterFrom}
+	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable, AvoidedRanks: avoidedRanks, HasIncumbentFailed: hasFailed}
+	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, hasIncumbentFailed: hasFailed, avoidedRanks: avoidedRanks, rosterFrom: rosterFrom}
 	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding, placement)
 	if nextTerm != term {
+		placement.AvoidedRanks = tip.GetHeader().NextAvoidedRanks
 		r.next = proposer.AssignRoles(v.step.Genesis, v.roster, nextTerm*termLength, v.step.Self, 0, v.getStanding, placement)
 	}
 	if isNewTerm || r.current.Rank != previousRank && IsOnStandby(&r.current) {

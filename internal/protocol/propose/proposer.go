@@ -170,6 +170,7 @@ func (p *Proposer) proposeBlock(parent *consensus.Node) {
 	}
 	if !p.isRacing() {
 		p.setSuccession(&header, parent)
+		p.setAvoidedRanks(&header, parent)
 	}
 	block, result, waiting := p.chain.GetState().BuildFromBatches(parent.Result, header, changes, selection.Batches, selection.Loose)
 	if p.forwarder.NoteProposal(selection, block, waiting); block == nil {

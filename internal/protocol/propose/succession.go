@@ -73,7 +73,7 @@ func (p *Proposer) outranks(later, earlier *candidate) bool {
 		return isUnsuitable
 	}
 	laterLoad, earlierLoad := p.peers.GetLoad(later.slot), p.peers.GetLoad(earlier.slot)
-	if laterLoad != earlierLoad && max(laterLoad, earlierLoad) >= liveness.HighLoad {
+	if laterLoad != earlierLoad && (max(laterLoad, earlierLoad) >= liveness.HighLoad || p.peers.IsSaturated()) {
 		return laterLoad < earlierLoad
 	}
 	// A build keeps its turns wherever it runs, or a canary outside the central site would never propose.

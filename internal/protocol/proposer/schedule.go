@@ -79,6 +79,8 @@ type Placement struct {
 	GetMachine func(roster.Slot) step.MachineID
 	// IsUnsuitable reports whether the validator should collect only if no other can. Nodes need not agree on it.
 	IsUnsuitable func(roster.Slot) bool
+	// AvoidedRanks has the bit of each rank that counts as Demoted.
+	AvoidedRanks uint32
 	// HasIncumbentFailed gives the incumbent's role to its first backup, and moves each other backup up by one.
 	HasIncumbentFailed bool
 }
@@ -94,8 +96,11 @@ func (p Placement) getMachine(slot roster.Slot) step.MachineID {
 // block names, remains the proposer unless it is 0 or no member.
 func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, self chain.Validator, incumbent chain.ValidatorID, getStanding func(roster.Slot) Standing, placement Placement) Roles {
 	var byStanding [Suspected + 1][]roster.Slot
-	for _, slot := range rankSlots(genesis.Hash, height/GetTermLength(&genesis.Parameters), members.SlotCount()) {
+	for rank, slot := range rankSlots(genesis.Hash, height/GetTermLength(&genesis.Parameters), members.SlotCount()) {
 		if standing := getStanding(slot); members.GetMember(slot).IsActive(height) {
+			if placement.AvoidedRanks&(1<<rank) != 0 {
+				standing = max(standing, Demoted)
+			}
 			byStanding[standing] = append(byStanding[standing], slot)
 		}
 	}
@@ -105,7 +110,7 @@ func AssignRoles(genesis *chain.Genesis, members *roster.Roster, height uint64, 
 	fitCount := len(byStanding[Fit])
 	if hasIncumbent = hasIncumbent && members.GetMember(slot).IsActive(height); hasIncumbent {
 		order = slices.Insert(slices.DeleteFunc(order, func(other roster.Slot) bool { return other == slot }), 0, slot)
-		if getStanding(slot) != Fit {
+		if !slices.Contains(byStanding[Fit], slot) {
 			fitCount++
 		}
 	}
@@ -190,6 +195,20 @@ func CountBackupSteps(rank int) int {
 		return max(rank-1, 0)
 	}
 	return 2*bits.Len(uint(rank)) - 2
+}
+
+// AvoidableRankCount is the number of bits in Placement.AvoidedRanks.
+const AvoidableRankCount = 32
+
+// ListAvoidableRanks yields the members at height that have one of the first AvoidableRankCount ranks in its term.
+func ListAvoidableRanks(genesis *chain.Genesis, members *roster.Roster, height uint64) iter.Seq2[uint32, roster.Slot] {
+	return func(yield func(uint32, roster.Slot) bool) {
+		for rank, slot := range rankSlots(genesis.Hash, height/GetTermLength(&genesis.Parameters), members.SlotCount()) {
+			if rank >= AvoidableRankCount || members.GetMember(slot).IsActive(height) && !yield(rank, slot) {
+				return
+			}
+		}
+	}
 }
 
 // rankSlots yields each position and its slot. The order is a pseudorandom start and stride, so
