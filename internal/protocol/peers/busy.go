@@ -59,7 +59,7 @@ func (v *View) hasHeavyRole(slot roster.Slot) bool {
 func (v *View) ListOccupiedMachines() map[step.MachineID]bool {
 	isOccupied := map[step.MachineID]bool{}
 	for _, member := range v.topology.LocalSite {
-		if member.IsBusy || v.hasHeavyRole(member.Slot) {
+		if member.IsBusy || v.isUnsuitable(member.Slot) || v.hasHeavyRole(member.Slot) {
 			isOccupied[v.GetMachine(member.Slot)] = true
 		}
 	}

@@ -25,6 +25,7 @@ func (v *View) GetMachine(slot roster.Slot) step.MachineID {
 func (v *View) SetOwnLoad(load liveness.Load) {
 	v.table.SetOwnLoad(load)
 	v.updateBusyMembers()
+	v.updateSuitability()
 	v.openChunkStreams()
 }
 

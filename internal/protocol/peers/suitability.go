@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"slices"
+
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -10,7 +12,10 @@ import (
 type suitability struct {
 	// needsCommonBuild says that validators rely on verdicts, which count only within one build.
 	needsCommonBuild bool
-	// The fields below are as of the start of the term. Later a member's load includes the cost of its own role.
+	// isBusyLoad is indexed by liveness.Load.
+	isBusyLoad [liveness.FullLoad + 1]bool
+	// The fields below are as of the start of the term. Later a member's load includes the cost of its own role, so only
+	// a collector without any spare CPU is added.
 	commonBuild uint64
 	unsuitable  snow.Set
 }
@@ -25,6 +30,26 @@ func (v *View) HasUnsuitableBuild(slot roster.Slot) bool {
 
 func (v *View) isUnsuitable(slot roster.Slot) bool { return v.suitability.unsuitable.Contains(slot) }
 
+// minLessLoadedShare is the share of the validators that must have less load than one that counts as busy.
+const minLessLoadedShare = 1.0 / 3
+
+// IsBusy reports whether the machine of the member in slot has little spare CPU, while enough others have more.
+func (v *View) IsBusy(slot roster.Slot) bool { return v.suitability.isBusyLoad[v.GetLoad(slot)] }
+
+// updateSuitability follows the published loads.
+func (v *View) updateSuitability() {
+	s := &v.suitability
+	for _, load := range [...]liveness.Load{liveness.HighLoad, liveness.FullLoad} {
+		s.isBusyLoad[load] = 1-v.GetLoadShare(load) >= minLessLoadedShare
+	}
+	for _, slot := range slices.Concat(v.roles.current.Collectors, v.roles.current.RemoteCollectors) {
+		if v.GetLoad(slot) == liveness.FullLoad && v.IsBusy(slot) && !v.isUnsuitable(slot) {
+			s.unsuitable.Add(slot)
+			v.roles.isStale = true
+		}
+	}
+}
+
 func (v *View) findUnsuitable() {
 	s, counts := &v.suitability, map[uint64]int{}
 	for _, slot := range v.population {
@@ -35,7 +60,7 @@ func (v *View) findUnsuitable() {
 	}
 	s.unsuitable = nil
 	for _, slot := range v.population {
-		if v.GetLoad(slot) == liveness.FullLoad || v.HasUnsuitableBuild(slot) || v.topology.IsOnRootMachine(slot) {
+		if v.GetLoad(slot) == liveness.FullLoad || v.IsBusy(slot) || v.HasUnsuitableBuild(slot) || v.topology.IsOnRootMachine(slot) {
 			s.unsuitable.Add(slot)
 		}
 	}
