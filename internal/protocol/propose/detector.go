@@ -179,6 +179,10 @@ func (p *Proposer) updateLoadDelay() {
 		if p.hasBacklog() {
 			byteTime *= backlogFactor
 		}
+		if p.peers.IsSaturated() {
+			// A backup is less loaded than the relays, whose delay shows in the time to a quorum.
+			d.loadDelay = max(d.loadDelay, p.chain.GetDecisionTime())
+		}
 		d.loadDelay = min(max(d.loadDelay, loadFactor*p.chain.GetVerifyTime(tip), byteTime), timing.MaxLoadDelay)
 	}
 }
