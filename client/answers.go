@@ -35,6 +35,9 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 		}
 		p.requestCheck(now)
 	}
+	if event.Health != "" {
+		s.isBusy = event.Busy
+	}
 	if !event.Position.IsZero() {
 		s.position = event.Position
 	}

@@ -26,7 +26,7 @@ type rank int
 const (
 	rankLocal rank = iota
 	rankRemote
-	// rankSuspended is a healthy node that has been late. The ranks above it count as working.
+	// rankSuspended is a healthy node that has been late, or is busy. The ranks above it count as working.
 	rankSuspended
 	// rankUnhealthy is a node that takes transfers, but is stalled or lagging.
 	rankUnhealthy
@@ -61,6 +61,7 @@ type dispatchState struct {
 	// failedTurnCount is the number of the backlog's queues in a row that have found no room in this step.
 	failedTurnCount int
 	congestionState
+	nodeShares
 }
 
 func (p *Pool) getRank(s *stream, now time.Duration) rank {
@@ -69,7 +70,7 @@ func (p *Pool) getRank(s *stream, now time.Duration) rank {
 		return rankUnusable
 	case !s.isHealthy():
 		return rankUnhealthy
-	case now < s.suspendedUntil:
+	case now < s.suspendedUntil || s.isBusy && p.avoidsBusy:
 		return rankSuspended
 	case p.options.PreferredSite != "" && s.node.Site != p.options.PreferredSite && !p.isSiteStuck:
 		return rankRemote
@@ -81,6 +82,7 @@ func (p *Pool) rankStreams(now time.Duration) {
 	recentInterval := p.options.SilenceTimeout - heartbeatInterval
 	p.responsive.streams, p.productive.streams = p.responsive.streams[:0], p.productive.streams[:0]
 	p.pair = [2]*stream{}
+	p.updateNodeShares()
 	for index := range p.ranked {
 		p.ranked[index].streams = p.ranked[index].streams[:0]
 	}

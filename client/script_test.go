@@ -31,6 +31,7 @@ type script struct {
 	// rate is the load in transfers/s. capacity is what the network decides, if it is not 0.
 	rate, capacity int
 	isStalled      bool
+	minLatency     time.Duration
 	decided        map[Payment]bool
 	// records has one element for each submission, at the index of its nonce.
 	records []*record
@@ -44,6 +45,7 @@ type record struct {
 type scriptedNode struct {
 	*stream
 	reportedHealth string
+	reportedBusy   bool
 	// A paused node does nothing. One that is cut off forwards nothing, but learns the decisions.
 	isPaused, isCutOff bool
 	// capacity is the number of held transfers at which the node answers 429.
@@ -65,7 +67,7 @@ func newScript(t *testing.T, nodeCount, rate int) *script {
 	t.Parallel()
 	pool, err := newIdlePool(PoolOptions{})
 	require.NoError(t, err)
-	s := &script{Pool: pool, t: t, rate: rate, random: rand.New(rand.NewPCG(1, 2)), decided: map[Payment]bool{}}
+	s := &script{Pool: pool, t: t, rate: rate, minLatency: scriptMinLatency, random: rand.New(rand.NewPCG(1, 2)), decided: map[Payment]bool{}}
 	for index := range nodeCount {
 		name := fmt.Sprint("n", index)
 		peer := &scriptedNode{stream: pool.newStream(t.Context(), &node{Endpoint: Endpoint{Name: name}}), reportedHealth: HealthServing, capacity: 8192}
@@ -118,7 +120,7 @@ func (s *script) decideBlock() {
 	var candidates []heldTransfer
 	for _, peer := range s.peers {
 		for _, held := range peer.held {
-			if !peer.isPaused && !peer.isCutOff && held.answerAt == 0 && s.now-held.receivedAt >= scriptMinLatency {
+			if !peer.isPaused && !peer.isCutOff && held.answerAt == 0 && s.now-held.receivedAt >= s.minLatency {
 				candidates = append(candidates, held)
 			}
 		}
@@ -177,8 +179,8 @@ func (s *script) runNode(peer *scriptedNode) {
 			return isDue
 		})
 	}
-	if isProbed || peer.reportedHealth != peer.health || len(peer.held) > 0 && s.now-peer.lastWrite >= heartbeatInterval {
-		s.writeEvent(peer, StreamEvent{Health: peer.reportedHealth})
+	if isProbed || peer.reportedHealth != peer.health || peer.reportedBusy != peer.isBusy || len(peer.held) > 0 && s.now-peer.lastWrite >= heartbeatInterval {
+		s.writeEvent(peer, StreamEvent{Health: peer.reportedHealth, Busy: peer.reportedBusy})
 	}
 }
 

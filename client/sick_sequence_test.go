@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Three of 15 nodes are sick. The transfer goes to the first of them, and the others are every possible pair.
@@ -27,11 +25,5 @@ func TestLoneTransferThatMeetsThreeSickNodesKeepsP3(t *testing.T) {
 			}
 		}
 	})
-	slowest := slices.Max(latencies)
-	require.Less(t, slowest, 3*time.Second)
-	var violation error
-	if slowest > promisedLatency {
-		violation = fmt.Errorf("the transfer took %s", slowest)
-	}
-	knownissue.ExpectFailure(t, "three-sick-entry-nodes", violation)
+	require.Less(t, slices.Max(latencies), promisedLatency)
 }

@@ -44,9 +44,9 @@ type stream struct {
 
 	// The first heartbeat sets nodeIdentity and version. Behind a load balancer, nodeName is not node.Name.
 	nodeIdentity
-	health   string
-	version  int
-	isClosed bool
+	health           string
+	version          int
+	isClosed, isBusy bool
 
 	sendTable
 	// heldCount is the number of submissions that have this stream as their holder.

@@ -19,6 +19,8 @@ const (
 
 	// maxTimeout leaves a resend time to make promisedLatency.
 	maxTimeout = promisedLatency / 2
+	// maxHedgedAge is the age after which a resend is unlikely to make promisedLatency.
+	maxHedgedAge = 1700 * time.Millisecond
 	// maxDoublings bounds the growth of a transfer's timeout, and of a node's suspension.
 	maxDoublings       = 4
 	latencySampleCount = 128
@@ -40,6 +42,7 @@ type timeoutState struct {
 	timeout                time.Duration
 	latencies              [latencySampleCount]time.Duration
 	sampleCount, skipCount int
+	recentLatency          recentLatency
 	// lastDecidedSend is the time of the latest send that a node got decided, and lastDecidedAt
 	// that of the latest such answer.
 	lastDecidedSend, lastDecidedAt time.Duration
@@ -66,6 +69,10 @@ func (p *Pool) startTimer(entry *submission, now time.Duration) {
 	if entry.timeoutCount == 1 {
 		timeout = max(timeout/2, 2*p.options.SilenceTimeout)
 	}
+	// The budget of a Pool with little traffic affords two nodes for the second resend, which is the last that can make promisedLatency.
+	if entry.timeoutCount == 2 && entry.refusalCount == 0 && len(p.timers) < minResendRate && now-entry.createdAt < maxHedgedAge {
+		timeout = 0
+	}
 	p.timers.insert(entry, now+timeout)
 }
 
@@ -74,6 +81,9 @@ func (p *Pool) recordDecision(s *stream, index uint64, sent send, now time.Durat
 	sentAt := sent.sentAt
 	if now-p.lastDecidedAt > p.timeout {
 		p.progressSince = now
+	}
+	if !sent.isBacklog && now-sentAt < promisedLatency {
+		p.recentLatency.addSample(now-sentAt, now)
 	}
 	addToShare(&p.lateShare, now-sentAt > maxTimeout)
 	if !sent.isBacklog && sentAt >= p.progressSince {
@@ -116,7 +126,9 @@ func (p *Pool) checkStreams(now time.Duration) {
 	}
 	minTokens := minResendRate * resendTokenLifetime.Seconds()
 	p.resendTokens = minTokens + (p.resendTokens-minTokens)*math.Exp(-float64(now-p.lastCheck)/float64(resendTokenLifetime))
-	p.lastCheck = now
+	if p.lastCheck = now; now-p.lastDecidedAt > p.timeout/2 {
+		p.resendTokens = min(p.resendTokens, minTokens) // A few resends show whether any node gets transfers decided.
+	}
 
 	for _, open := range p.streams {
 		if now-open.lastSent > keepAliveInterval {
@@ -162,6 +174,8 @@ func (p *Pool) expireTimers(now time.Duration) {
 		case entry.holder == nil:
 			// Its last send was refused, so the next one duplicates nothing.
 			p.urgent.insert(entry, entry.createdAt)
+		case p.isAsLateAsOthers(entry, now):
+			p.timers.insert(entry, now+checkInterval)
 		case p.resendOverdue(entry, now):
 		case entry.holder.isSilent:
 			p.timers.insert(entry, now+checkInterval) // It waits for the answers to probes.
@@ -188,7 +202,8 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 	}
 	entry.isOverdue = true
 	isNodeFault := !holder.isHealthy() || isStuck && p.lastDecidedSend >= entry.lastSentAt
-	isLeftBehind := !IsServing(holder.health) && !p.isOverloaded() && now-p.lastDecidedAt < p.timeout && now-p.progressSince > p.timeout
+	// In a late network too, since each transfer that a straggler keeps leaves a gap in its account's nonces.
+	isLeftBehind := !IsServing(holder.health) && (!p.isOverloaded() || p.areMostHealthy) && now-p.lastDecidedAt < p.timeout && now-p.progressSince > p.timeout
 	isExempt := isLeftBehind || isNodeFault && !entry.wasExempt && now-entry.createdAt < promisedLatency
 	var target *stream
 	if isExempt {

@@ -373,12 +373,12 @@ func TestStuckTransferIsResentEverMoreRarely(t *testing.T) {
 	require.InDelta(t, 6, s.stats.Resent, 1)
 }
 
-func TestSecondResendLeavesTimeForAThirdNode(t *testing.T) {
+func TestSecondResendLeavesTimeForTwoMoreNodes(t *testing.T) {
 	s := newScript(t, 5, 0)
 	s.isStalled = true
 	s.submit(nil)
 	s.advance(3*maxTimeout/2 + 4*checkInterval)
-	require.EqualValues(t, 2, s.stats.Resent)
+	require.EqualValues(t, 3, s.stats.Resent)
 }
 
 func TestPauseOfThePoolIsNotSilenceOfTheNodes(t *testing.T) {

@@ -165,6 +165,7 @@ type StreamEvent struct {
 	RetryAfterMs   int64    `json:"retry_after_ms,omitempty" doc:"In a refusal for lack of capacity, how long to send nothing to this node."`
 	AccountOnly    bool     `json:"account_only,omitempty" doc:"With retry_after_ms, true if the node may still have room for the transfers of other accounts."`
 	Health         string   `json:"health,omitempty" doc:"Present in a heartbeat."`
+	Busy           bool     `json:"busy,omitempty" doc:"In a heartbeat, true while the node has less spare CPU than most or gets blocks late, so that others answer sooner."`
 	Node           string   `json:"node,omitempty" doc:"The node's name. Present in the first heartbeat."`
 	Version        int      `json:"version,omitempty" doc:"The version of the stream's format. Present in the first heartbeat."`
 	GenesisHash    string   `json:"genesis_hash,omitempty" doc:"Present in the first heartbeat."`

@@ -122,6 +122,7 @@ func (h *healthMonitor) updateReport(change func(*healthReport)) {
 	state := api.State{
 		AcceptedHeight: report.head.Height, BlockID: report.head.BlockID, Epoch: report.head.Epoch,
 		Health: string(report.health), Reason: report.reason, ServesReads: report.servesReads, IsConfirmed: report.isConfirmed(),
+		IsBusy: report.engine.IsBusy,
 	}
 	h.server.PublishState(state)
 	h.mutex.Unlock()

@@ -148,6 +148,8 @@ type State struct {
 	IsConfirmed bool
 	// Health is one of the client.Health constants, and Reason explains any but HealthServing.
 	Health, Reason string
+	// IsBusy asks clients to prefer other nodes.
+	IsBusy bool
 	// ServesReads is false while the node is catching up or has diverged. Reads and submissions
 	// then get HTTP 503, and waiting requests and streams end.
 	ServesReads bool

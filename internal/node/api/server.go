@@ -76,7 +76,7 @@ type Server struct {
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
-// Health, replaces it.
+// Health or IsBusy, replaces it.
 type publishedState struct {
 	State
 	replaced, healthChanged chan struct{}
@@ -127,7 +127,7 @@ func (s *Server) PublishState(state State) {
 		return
 	}
 	next := &publishedState{state, make(chan struct{}), previous.healthChanged}
-	if state.Health != previous.Health {
+	if state.Health != previous.Health || state.IsBusy != previous.IsBusy {
 		next.healthChanged = make(chan struct{})
 		defer close(previous.healthChanged)
 	}

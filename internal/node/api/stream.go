@@ -37,6 +37,7 @@ type transferStream struct {
 	lineCount        uint64
 	isSkippingLine   bool
 	reportedHealth   string
+	reportedBusy     bool
 	reportedPosition client.Position
 }
 
@@ -201,7 +202,7 @@ func (t *transferStream) scheduleHeartbeat(waiters []*waiter) {
 func (t *transferStream) writeOutput(inputDone <-chan struct{}) {
 	for {
 		state, isHeartbeatDue := t.server.getState(), false
-		if state.Health == t.reportedHealth {
+		if t.hasReported(state.State) {
 			select {
 			case <-t.target.signal:
 			case <-state.healthChanged:
@@ -218,6 +219,10 @@ func (t *transferStream) writeOutput(inputDone <-chan struct{}) {
 		}
 		sendSignal(t.written)
 	}
+}
+
+func (t *transferStream) hasReported(state State) bool {
+	return state.Health == t.reportedHealth && state.IsBusy == t.reportedBusy
 }
 
 // resetHeartbeatTimer follows each write. It clears isBusy before it looks for waiters, so that
@@ -241,13 +246,13 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 	if state.Epoch != t.epoch {
 		return false // The position of a new stream is checked against the new chain.
 	}
-	if withHeartbeat || state.Health != t.reportedHealth {
-		heartbeat := client.StreamEvent{Health: state.Health, Epoch: state.Epoch, AcceptedHeight: state.AcceptedHeight}
+	if withHeartbeat || !t.hasReported(state.State) {
+		heartbeat := client.StreamEvent{Health: state.Health, Busy: state.IsBusy, Epoch: state.Epoch, AcceptedHeight: state.AcceptedHeight}
 		if t.reportedHealth == "" {
 			heartbeat.Node, heartbeat.Version, heartbeat.GenesisHash = t.server.name, client.StreamVersion, t.server.genesis.Hash.String()
 		}
 		t.output.writeLine(&heartbeat)
-		t.reportedHealth = state.Health
+		t.reportedHealth, t.reportedBusy = state.Health, state.IsBusy
 	} else if len(answers) == 0 {
 		return true
 	}

@@ -37,6 +37,8 @@ type Status struct {
 	ServesReads bool
 	// IsConfirmed is false during a stall, also if Health names another problem. A recovery may then have replaced the chain.
 	IsConfirmed bool
+	// IsBusy says that other nodes would answer a client sooner.
+	IsBusy bool
 	// Member reports whether the node is in the roster of the next height.
 	Member bool
 	// Voting reports whether the node is a member and casts votes.
@@ -124,6 +126,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
 	status.Forgeries, status.IsOverBudget, status.Verify = e.verifier.ListForgeries(), e.verifier.IsOverBudget(), e.step.Parameters.Verify
+	status.IsBusy = e.isBusy(now)
 	status.Voting = status.Member && e.gates.CanVote() && !isHalted
 	if len(roles.Proposers) > 0 {
 		status.Proposer = e.peers.GetRoster().GetMember(roles.Proposers[0]).Name
@@ -143,6 +146,12 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status.Health, status.Reason = e.judgeHealth(now, &status)
 	status.IsConfirmed = idleTime <= stallTimeout && e.peers.HasQuorum()
 	return status
+}
+
+// isBusy reports whether the node has less spare CPU than most, or has lately trailed its peers' decisions.
+func (e *Engine) isBusy(now time.Duration) bool {
+	self, slot := e.peers.GetSelf()
+	return self != nil && e.peers.IsBusy(slot) || e.gates.HasTrailed(now)
 }
 
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.

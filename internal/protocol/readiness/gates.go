@@ -65,7 +65,8 @@ type Gates struct {
 	// requiredEpoch is from the driver, so no peer retracts it.
 	requiredEpoch uint32
 	// heightMarks has the reported heights above the durable one, lowest first.
-	heightMarks []heightMark
+	heightMarks  []heightMark
+	trailedUntil time.Duration
 
 	disk                          diskEvidence
 	isDiskUnverified, needsNewKey bool
@@ -173,6 +174,7 @@ func (g *Gates) NoteAnswer(from chain.ValidatorID, askedAt time.Duration, answer
 // Update passes the gates that it can. It reports whether HasQuorumReporting may have a new result.
 func (g *Gates) Update() (hasNewReports bool) {
 	g.expireEpochClaims()
+	g.updateTrailing()
 	g.settleDispute()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()

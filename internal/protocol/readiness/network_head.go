@@ -13,6 +13,8 @@ const (
 	maxHeightMarks = 64
 	// A claimed height is compared with the answers of the last maxRecentReports members, for reportLifetime.
 	maxRecentReports, reportLifetime = 32, 2 * time.Second
+	// maxTrailTime exceeds the fetch of one lost block.
+	maxTrailTime, trailMemory = 200 * time.Millisecond, 2 * time.Second
 	// epochClaimLifetime leaves the driver time to confirm a later epoch, which it then stores.
 	epochClaimLifetime = 5 * time.Second
 )
@@ -49,6 +51,16 @@ func (g *Gates) GetLag(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - g.heightMarks[0].at
+}
+
+// HasTrailed reports whether, within trailMemory, the node has lacked a block for maxTrailTime after a peer had accepted it.
+func (g *Gates) HasTrailed(now time.Duration) bool { return now < g.trailedUntil }
+
+func (g *Gates) updateTrailing() {
+	index := slices.IndexFunc(g.heightMarks, func(mark heightMark) bool { return mark.height > g.chain.GetTip().Height })
+	if index >= 0 && g.step.Now-g.heightMarks[index].at > maxTrailTime {
+		g.trailedUntil = g.step.Now + trailMemory
+	}
 }
 
 // IsFarBehind reports whether polls alone cannot bring the node up to date.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A transfer's timeout is twice the median of the last latencySampleCount latencies, within these bounds.
 	minClientTimeout, maxClientTimeout = 2 * silenceTimeout, promisedLatency / 2
 	latencySampleCount, maxDoublings   = 128, 4
+	// With minDeferringCount transfers open, a first resend waits for latencyFactor times the recent latency, up to maxDeferredAge.
+	latencyLifetime, latencyFactor, maxDeferredAge, minDeferringCount = 100 * time.Millisecond, 1.75, 1300 * time.Millisecond, 128
 	// A late node is suspended for suspensionTimeouts, or until it gets a transfer decided in time.
 	suspensionTimeouts = 16
 	// Resends earn resendRatio tokens for each answer, and minResendRate a second.
@@ -45,6 +48,9 @@ type failoverState struct {
 	latencies       []time.Duration
 	lastDecidedSend time.Duration
 	resendTokens    float64
+	// The decisions up to lastDecidedAt had the mean latency latencySum/latencyWeight, in which older ones weigh less.
+	lastDecidedAt             time.Duration
+	latencySum, latencyWeight float64
 }
 
 // nodePair is the two nodes between which a pool alternates, for one check or sendsPerPair transfers.
@@ -80,7 +86,7 @@ func (n *node) isHeard() bool {
 func (n *node) seemsServing() bool { return n.isHeard() && n.status.Health == engine.Serving }
 
 // drawEntryNode returns a node for r other than its holder: if a few draws find one, a serving node
-// that is not suspended, or else a suspended one. A node that does not serve gets only a new transfer.
+// that is neither suspended nor busy, or else any. A node that does not serve gets only a new transfer.
 func (c *Cluster) drawEntryNode(r *request) (best *node) {
 	const maxDraws = 16
 	for drawIndex := range maxDraws {
@@ -90,7 +96,7 @@ func (c *Cluster) drawEntryNode(r *request) (best *node) {
 		}
 		switch {
 		case n == r.holder || !n.isHeard() || !n.endpoint.hasRoom(c.now, c.now-r.sentAt >= urgentAge):
-		case n.seemsServing() && c.now >= n.endpoint.suspendedUntil:
+		case n.seemsServing() && c.now >= n.endpoint.suspendedUntil && !n.status.IsBusy:
 			return n
 		case n.seemsServing() || best == nil && r.sentAt == c.now && (n.status.Health == engine.Stalled || n.status.Health == engine.Lagging):
 			best = n
@@ -143,6 +149,11 @@ func (c *Cluster) noteAnswer(n *node, r *request, answeredAt time.Duration) {
 	f.resendTokens += resendRatio
 	if r.holder == n {
 		e.lastDecidedSend, f.lastDecidedSend = max(e.lastDecidedSend, r.lastSentAt), max(f.lastDecidedSend, r.lastSentAt)
+		if latency := answeredAt - r.lastSentAt; latency < promisedLatency && r.lastSentAt-r.sentAt < urgentAge {
+			factor := math.Exp(-float64(c.now-f.lastDecidedAt) / float64(latencyLifetime))
+			f.latencySum, f.latencyWeight = f.latencySum*factor+float64(latency), f.latencyWeight*factor+1
+		}
+		f.lastDecidedAt = c.now
 		if f.latencies = append(f.latencies, answeredAt-r.lastSentAt); answeredAt-r.lastSentAt <= f.timeout {
 			e.suspendedUntil, e.suspensionCount = 0, 0
 		}
@@ -161,6 +172,9 @@ func (c *Cluster) failOverTransfers() {
 		f.timeout = min(max(2*slices.Sorted(slices.Values(f.latencies))[len(f.latencies)/2], minClientTimeout), maxClientTimeout)
 	}
 	f.resendTokens += (minResendRate - f.resendTokens) * clientCheckInterval.Seconds()
+	if c.now-f.lastDecidedAt > f.timeout/2 {
+		f.resendTokens = min(f.resendTokens, minResendRate)
+	}
 	c.clients.open = slices.DeleteFunc(c.clients.open, func(r *request) bool { return r.isAnswered })
 	missCount := 0
 	for _, r := range slices.Backward(c.clients.open) {
@@ -182,6 +196,9 @@ func (c *Cluster) resendIfOverdue(r *request) {
 	timeout := f.timeout << min(max(r.resendCount-1, 0), maxDoublings)
 	if r.resendCount == 1 {
 		timeout = max(timeout/2, minClientTimeout)
+	}
+	if r.resendCount == 0 && len(c.clients.open) >= minDeferringCount && f.latencyWeight > 0 && c.now-r.sentAt < maxDeferredAge {
+		timeout = max(timeout, time.Duration(latencyFactor*f.latencySum/f.latencyWeight))
 	}
 	if !hasFailed && c.now-r.lastSentAt < timeout {
 		return

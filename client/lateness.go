@@ -1,0 +1,58 @@
+package client
+
+import (
+	"math"
+	"time"
+)
+
+// This file tells a late node from a late network, in which a resend would only add work.
+
+const (
+	// latencyLifetime is the time in which a decision's weight in recentLatency falls to 1/e. It is about one block interval.
+	latencyLifetime = 100 * time.Millisecond
+	// A first resend waits for latencyFactor times the recent latency, but only up to maxDeferredAge, which leaves
+	// a healthy network time for it. With fewer than minDeferringCount transfers sent, resends cost little.
+	latencyFactor     = 1.75
+	maxDeferredAge    = 1300 * time.Millisecond
+	minDeferringCount = 128
+	// Busy nodes are avoided while at least one healthy node in minSpareDivisor is not busy.
+	minSpareDivisor = 4
+	// While at most one node in maxUnhealthyDivisor is unhealthy, those are no sign of a fault of the whole network.
+	maxUnhealthyDivisor = 4
+)
+
+// recentLatency is the mean latency of the latest block's decisions, without an old backlog's. Unlike the timeout, it follows a rise at once.
+type recentLatency struct {
+	sum, weight float64
+	sampledAt   time.Duration
+}
+
+func (r *recentLatency) addSample(latency, now time.Duration) {
+	factor := math.Exp(-float64(now-r.sampledAt) / float64(latencyLifetime))
+	*r = recentLatency{r.sum*factor + float64(latency), r.weight*factor + 1, now}
+}
+
+// isAsLateAsOthers reports whether entry is still at its first node, and not much older than the transfers that are being decided.
+func (p *Pool) isAsLateAsOthers(entry *submission, now time.Duration) bool {
+	if entry.timeoutCount > 0 || !entry.holder.isHealthy() || len(p.timers) < minDeferringCount || p.recentLatency.weight == 0 {
+		return false
+	}
+	return now-entry.lastSentAt < time.Duration(latencyFactor*p.recentLatency.sum/p.recentLatency.weight) && now-entry.createdAt < maxDeferredAge
+}
+
+// nodeShares summarizes the health of the open streams.
+type nodeShares struct {
+	avoidsBusy, areMostHealthy bool
+}
+
+func (p *Pool) updateNodeShares() {
+	healthyCount, spareCount := 0, 0
+	for _, open := range p.streams {
+		if open.isHealthy() {
+			if healthyCount++; !open.isBusy {
+				spareCount++
+			}
+		}
+	}
+	p.nodeShares = nodeShares{minSpareDivisor*spareCount >= healthyCount, maxUnhealthyDivisor*(len(p.streams)-healthyCount) <= len(p.streams)}
+}
