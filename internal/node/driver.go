@@ -23,10 +23,11 @@ type coarseTimer interface {
 // driver is one engine and its workers. It ends when the node stores a newer snapshot from its
 // peers, or replaces its key.
 type driver struct {
-	session   *session
-	runner    *engineRunner
-	published *publishedHead
-	publisher *publisher
+	session        *session
+	runner         *engineRunner
+	published      *publishedHead
+	publisher      *publisher
+	mismatchTracer *mismatchTracer
 }
 
 // newDriver builds an engine on the newest stored snapshot, or on the genesis state.
@@ -42,6 +43,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	if n.ruleTable != nil {
 		state.SetRuleTable(n.ruleTable)
 	}
+	mismatchTracer := newMismatchTracer(s, state)
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ReadWallClock: time.Now}
@@ -59,7 +61,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		runner.engine.ConfirmSnapshot(state.Height, commitments)
 		n.health.reportSnapshot(state, commitments)
 	}
-	d := &driver{session: s, runner: runner, published: new(publishedHead)}
+	d := &driver{session: s, runner: runner, published: new(publishedHead), mismatchTracer: mismatchTracer}
 	d.publisher = &publisher{
 		queue: runner.queues.publications, history: n.storage.History, publishChainView: s.publishChainView,
 		published: d.published, health: n.health, server: n.server, metrics: n.metrics, noteEvictions: s.network.NoteEvictions,
@@ -142,7 +144,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		parameters: parameters, isAutomaticStart: n.isAutomaticStart,
 	}
 	return []func(context.Context) error{
-		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines,
+		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines, d.mismatchTracer.run,
 		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}

@@ -73,6 +73,8 @@ type healthMonitor struct {
 	rules atomic.Pointer[ruleView]
 	// snapshotProofHeight is that of the block which carries the hash of a snapshot that was loaded unchecked, or 0.
 	snapshotProofHeight atomic.Uint64
+	// difference says where the results of the last mismatched block differ from its proposer's.
+	difference atomic.Pointer[string]
 	// firstServedAtUnixMs is 0 until the process serves reads, and constant afterwards.
 	firstServedAtUnixMs atomic.Int64
 	invalidProposals    invalidProposalFile
@@ -145,6 +147,9 @@ func (h *healthMonitor) reportStarting(phase statesync.Phase, reason string) {
 // reportEngineStatus sets the verdict of a node with a running engine.
 func (h *healthMonitor) reportEngineStatus(status engine.Status, progress statesync.Progress, checkedAt time.Duration) {
 	h.invalidProposals.addProposals(status.InvalidProposals)
+	if difference := h.difference.Load(); difference != nil && (status.Health == engine.Diverged || status.Disagreement != nil && status.Health == engine.Stalled) {
+		status.Reason += "; " + *difference
+	}
 	diskFault := h.describeDiskFault()
 	if status.Counters.ForgeriesWithVerdicts > h.getReport().engine.Counters.ForgeriesWithVerdicts {
 		h.logger.Error(describeForgery(status.Forgeries[len(status.Forgeries)-1]))

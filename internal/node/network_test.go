@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/httpclient"
@@ -67,6 +68,7 @@ type testNode struct {
 	exited chan error
 	// defaultBootstrapAddresses apply if no other testNode runs.
 	defaultBootstrapAddresses []string
+	ruleTable                 ledger.RuleTable
 	isAutomaticStart          bool
 }
 
@@ -173,7 +175,7 @@ func (n *testNode) launch() {
 			n.config.BootstrapAddresses = []string{other.getPeerAddress()}
 		}
 	}
-	environment := Environment{Files: n.files, Transport: n.transport, BootClock: n.bootClock, IsAutomaticStart: n.isAutomaticStart}
+	environment := Environment{Files: n.files, Transport: n.transport, BootClock: n.bootClock, IsAutomaticStart: n.isAutomaticStart, RuleTable: n.ruleTable}
 	node, err := New(n.config, environment, slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.config.Name))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -196,6 +196,9 @@ func (r *Result) seal(base *tip, header *chain.Header, blockID chain.Hash) {
 // setResultBlock completes result with its block, whose ID a proposer knows only after the execution.
 func (s *State) setResultBlock(result *Result, block *chain.Block) {
 	result.Block, result.Ancestry = block, result.Ancestry.Append(block)
+	if s.observer != nil {
+		s.observer(result, result.overlay)
+	}
 }
 
 // GetNonceState returns the state of a nonce for the first transfer of a child of parent, which

@@ -45,6 +45,7 @@ type State struct {
 	genesis     *chain.Genesis
 	ruleTable   ledger.RuleTable
 	buildFormat chain.FormatVersion
+	observer    Observer
 	// digests holds the digests of the last Depth heights, indexed by height modulo Depth.
 	digests []chain.Hash
 	// blockBytes is the size of the blocks above the last snapshot below Height. It is 0 under chain.Format0.
@@ -124,6 +125,7 @@ func (s *State) IsSnapshotDue() bool {
 // Clone returns a copy that shares nothing mutable with s, and is not frozen. It copies every account.
 func (s *State) Clone() *State {
 	clone := *s
+	clone.observer = nil
 	if clone.digests, clone.Keys = slices.Clone(s.digests), s.Keys.Clone(); s.Frozen != nil {
 		clone.Ledger, clone.Frozen = s.Frozen.Restore(), nil
 	} else {
@@ -135,6 +137,7 @@ func (s *State) Clone() *State {
 // Freeze returns a copy that can only be hashed, encoded and cloned. It copies no account.
 func (s *State) Freeze() *State {
 	frozen := *s
+	frozen.observer = nil
 	frozen.Ledger, frozen.Frozen, frozen.digests = nil, s.Ledger.TakeSnapshot(), slices.Clone(s.digests)
 	frozen.Keys = s.Keys.Freeze()
 	return &frozen

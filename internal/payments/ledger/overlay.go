@@ -45,6 +45,8 @@ type overlayBuffers struct {
 	// positions has those of each transfer's sender and receiver, for the last call of Prefetch.
 	positions [][2]uint32
 	effects   []byte
+	// thirdOffsets has the offset in effects of each change to another account than a transfer's own.
+	thirdOffsets []uint32
 }
 
 var spareBuffers sync.Pool
@@ -71,7 +73,7 @@ func (l *Ledger) NewOverlay(parent *Overlay, rules Rules, transferCount int) *Ov
 		overlay.overlayBuffers = *spare
 	}
 	overlay.reset(2 * transferCount)
-	overlay.effects = slices.Grow(overlay.effects[:0], transferCount*effectSize)
+	overlay.effects, overlay.thirdOffsets = slices.Grow(overlay.effects[:0], transferCount*effectSize), overlay.thirdOffsets[:0]
 	return &overlay
 }
 
@@ -200,6 +202,7 @@ func (o *Overlay) SetBalance(index uint32, balance uint64) {
 
 func (o *Overlay) setBalance(change *changedAccount, balance uint64) {
 	if change.balance = balance; change.index != o.current.From && change.index != o.current.To {
+		o.thirdOffsets = append(o.thirdOffsets, uint32(len(o.effects)))
 		o.effects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(o.effects, change.index), balance)
 	}
 }
