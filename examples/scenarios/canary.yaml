@@ -23,5 +23,6 @@ timeline:
       baseline: default
       candidate: candidate
       max_increase: {cpu: 5%, heap_growth: 24B}
-    for: 40s
-    timeout: 2m
+      max_rounds: 3 # another round follows only while an interval contains its limit
+    for: 20s # of each round
+    timeout: 150s

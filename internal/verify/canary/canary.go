@@ -1,11 +1,12 @@
 // Package canary compares what two releases consume, from recordings of one network.
 //
-// The experiment is a crossover. In the first period, half of the validators run each release, and
+// Each round of the experiment is a crossover. In its first period, half of the validators run each release, and
 // in the second the halves have exchanged their releases. So a validator is compared with itself, which
 // cancels its site, machine and archive role, and both releases share each moment, which cancels the load
 // and the machines' noise. The roles that move, such as the proposer's, are fitted and removed.
 //
-// One validator is one observation, however many seconds it was sampled for. journal/release-gate.md
+// One validator in one round is one observation, however many seconds it was sampled for. The caller may
+// stop after any round: the intervals are widened for each look that it might take. journal/release-gate.md
 // has the trials.
 package canary
 
@@ -22,7 +23,7 @@ import (
 // MinNodeCount gives each half the two validators that a variance needs.
 const MinNodeCount = 4
 
-// Side is the index of a release in a pair.
+// A side is the index of a release in a pair.
 const (
 	baselineSide = iota
 	candidateSide
@@ -46,10 +47,11 @@ const (
 // Comparison is the result of Compare.
 type Comparison struct {
 	// Step is the name of the scenario's step.
-	Step      string `json:"step"`
-	Baseline  string `json:"baseline"`
-	Candidate string `json:"candidate"`
-	// NodeCount validators were measured on both releases. Omissions says why each other one was not.
+	Step       string `json:"step"`
+	Baseline   string `json:"baseline"`
+	Candidate  string `json:"candidate"`
+	RoundCount int    `json:"round_count"`
+	// NodeCount validators were measured on both releases, in the round with the fewest. Omissions says why each other one was not.
 	NodeCount int      `json:"node_count"`
 	Omissions []string `json:"omissions,omitempty"`
 	Metrics   []Metric `json:"metrics"`
@@ -108,39 +110,64 @@ func ListRelativeKeys() (keys []string) {
 	return keys
 }
 
+// Round has, for each period, the recordings of the same validators in the same order.
+type Round [2][]profiling.Recording
+
 // Experiment is the input of Compare.
 type Experiment struct {
 	Baseline, Candidate string
-	// Periods has, for each period, the recordings of the same validators in the same order.
-	Periods [2][]profiling.Recording
+	// Rounds are those so far, of at most MaxRoundCount.
+	Rounds        []Round
+	MaxRoundCount int
 	// Limits has the largest permitted Metric.Change, by key.
 	Limits map[string]float64
 }
 
-// validator has one validator's recording on each side.
+// validator has one validator's recording on each side, from one round.
 type validator struct {
 	recordings [2]profiling.Recording
-	// candidatePeriod is the period in which it ran the candidate.
+	// candidatePeriod is the period in which it ran the candidate. Round r has the periods 2r and 2r+1.
 	candidatePeriod int
 }
 
 func (v validator) getPeriod(side int) int { return v.candidatePeriod ^ side ^ candidateSide }
 
+// sample is the usable part of an Experiment.
+type sample struct {
+	validators  []validator
+	periodCount int
+	// errorRate is the probability that one interval misses the true value.
+	errorRate float64
+}
+
+// IsConclusive reports whether the candidate exceeds some limit, or meets all.
+func (c *Comparison) IsConclusive() bool {
+	return slices.ContainsFunc(c.Metrics, func(metric Metric) bool { return metric.Verdict == finding.Fail }) ||
+		!slices.ContainsFunc(c.Metrics, func(metric Metric) bool { return metric.Limit != nil && metric.Verdict != finding.Pass })
+}
+
 // Compare estimates each metric for both releases, and judges its change. The error is that of a malformed profile.
 func Compare(experiment Experiment) (*Comparison, error) {
-	validators, omissions := experiment.pairRecordings()
-	comparison := &Comparison{Baseline: experiment.Baseline, Candidate: experiment.Candidate, NodeCount: len(validators), Omissions: omissions}
-	if 4*len(omissions) > len(validators) { // Those that remain may be the ones that a defect spares.
-		validators = nil
+	comparison := &Comparison{Baseline: experiment.Baseline, Candidate: experiment.Candidate, RoundCount: len(experiment.Rounds)}
+	usable := sample{periodCount: 2 * len(experiment.Rounds), errorRate: (1 - Confidence) / float64(experiment.MaxRoundCount)}
+	for index := range experiment.Rounds {
+		validators, omissions := experiment.pairRecordings(index)
+		if index == 0 || len(validators) < comparison.NodeCount {
+			comparison.NodeCount = len(validators)
+		}
+		usable.validators, comparison.Omissions = append(usable.validators, validators...), append(comparison.Omissions, omissions...)
+	}
+	if 4*len(comparison.Omissions) > len(usable.validators) { // Those that remain may be the ones that a defect spares.
+		usable.validators = nil
 	}
 	for _, rule := range metricRules {
-		metric := rule.measure(validators)
+		metric := rule.measure(usable)
 		if limit, exists := experiment.Limits[rule.key]; exists {
 			metric.Limit, metric.Verdict = &limit, metric.Change.judge(limit)
 		}
 		if rule.attribute != nil && metric.Change != nil && metric.Change.Lower > 0 && metric.Verdict != finding.Pass {
 			var err error
-			if metric.Functions, err = rule.findFunctions(validators, metric.Candidate.Estimate-metric.Baseline.Estimate); err != nil {
+			if metric.Functions, err = rule.findFunctions(usable, metric.Candidate.Estimate-metric.Baseline.Estimate); err != nil {
 				return nil, err
 			}
 		}
@@ -149,13 +176,13 @@ func Compare(experiment Experiment) (*Comparison, error) {
 	return comparison, nil
 }
 
-// pairRecordings returns the validators that have a usable recording of each release.
-func (e Experiment) pairRecordings() (validators []validator, omissions []string) {
-	for index, first := range e.Periods[0] {
-		paired := validator{[2]profiling.Recording{first, e.Periods[1][index]}, 1}
+// pairRecordings returns the validators that have a usable recording of each release in one round.
+func (e Experiment) pairRecordings(roundIndex int) (validators []validator, omissions []string) {
+	for index, first := range e.Rounds[roundIndex][0] {
+		paired := validator{[2]profiling.Recording{first, e.Rounds[roundIndex][1][index]}, 2*roundIndex + 1}
 		if first.Release == e.Candidate {
 			slices.Reverse(paired.recordings[:])
-			paired.candidatePeriod = 0
+			paired.candidatePeriod--
 		}
 		switch baseline, candidate := paired.recordings[baselineSide], paired.recordings[candidateSide]; {
 		case baseline.Failure != "" || candidate.Failure != "":
@@ -179,18 +206,18 @@ func countTransfers(recording profiling.Recording) float64 {
 	return readTransfers(recording.Usage[len(recording.Usage)-1]) - readTransfers(recording.Usage[0])
 }
 
-func (r metricRule) measure(validators []validator) Metric {
+func (r metricRule) measure(usable sample) Metric {
 	metric := Metric{Key: r.key, Name: r.name, Unit: r.unit, IsRelative: r.readCost != nil}
 	var values [][2]float64
 	if metric.IsRelative {
-		values = r.fitRates(validators)
-		metric.Change = estimateRatio(validators, values)
+		values = r.fitRates(usable)
+		metric.Change = usable.estimateRatio(values)
 	} else {
-		for _, paired := range validators {
+		for _, paired := range usable.validators {
 			values = append(values, [2]float64{fitHeapGrowth(paired.recordings[baselineSide].Usage), fitHeapGrowth(paired.recordings[candidateSide].Usage)})
 		}
-		metric.Change = estimateDifference(validators, values)
+		metric.Change = usable.estimateDifference(values)
 	}
-	metric.Baseline, metric.Candidate = estimateMean(values, baselineSide), estimateMean(values, candidateSide)
+	metric.Baseline, metric.Candidate = usable.estimateMean(values, baselineSide), usable.estimateMean(values, candidateSide)
 	return metric
 }

@@ -51,13 +51,18 @@ func encodeProfile(t *testing.T, sampleTypes []string, valuesByFunction map[stri
 }
 
 func (s simulation) run(t *testing.T, seed uint64) Experiment {
-	random := rand.New(rand.NewPCG(seed, 0))
+	return Experiment{
+		Baseline: "old", Candidate: "new", Limits: map[string]float64{CPUKey: 0.05, HeapGrowthKey: 24},
+		Rounds: []Round{s.runRound(t, rand.New(rand.NewPCG(seed, 0)))}, MaxRoundCount: 1,
+	}
+}
+
+func (s simulation) runRound(t *testing.T, random *rand.Rand) (round Round) {
 	drawFactor := func(deviation float64) float64 { return math.Exp(deviation * random.NormFloat64()) }
-	experiment := Experiment{Baseline: "old", Candidate: "new", Limits: map[string]float64{CPUKey: 0.05, HeapGrowthKey: 24}}
 	periodFactors := [2]float64{drawFactor(0.2), drawFactor(0.2)}
 	for node := range s.nodeCount {
 		nodeFactor := drawFactor(0.3)
-		for period := range experiment.Periods {
+		for period := range round {
 			recording, defect := profiling.Recording{Node: fmt.Sprint("n", node), Release: "old"}, simulation{}
 			if node%2 == period {
 				recording.Release, defect = "new", s
@@ -75,14 +80,18 @@ func (s simulation) run(t *testing.T, seed uint64) Experiment {
 				}
 				recording.Usage = append(recording.Usage, usage)
 			}
+			if s.isCandidateProposing { // That test runs many rounds, and reads no profile.
+				round[period] = append(round[period], recording)
+				continue
+			}
 			nanoseconds, heapTypes := 1e3*baseMicroseconds*float64(usage.AcceptedTransfers), []string{"inuse_space", "alloc_space"}
 			recording.CPU = encodeProfile(t, []string{"cpu"}, map[string]float64{"ledger.apply": nanoseconds * drawFactor(0.05), "ledger.(*Table[go.shape.a/b]).waste": nanoseconds * defect.cpuIncrease})
 			recording.InitialHeap = encodeProfile(t, heapTypes, map[string]float64{"ledger.allocate": 12e6})
 			recording.Heap = encodeProfile(t, heapTypes, map[string]float64{"ledger.allocate": 12e6, "node.leak": defect.leakedBytes * float64(usage.AcceptedTransfers)})
-			experiment.Periods[period] = append(experiment.Periods[period], recording)
+			round[period] = append(round[period], recording)
 		}
 	}
-	return experiment
+	return round
 }
 
 func compareCPUAndHeap(t *testing.T, experiment Experiment) (cpu, heap Metric) {
@@ -103,12 +112,18 @@ func TestDefectsFailAndNameTheirFunctions(t *testing.T) {
 }
 
 // Without the fit of the roles, the candidate would seem to take 40% more.
-func TestIntervalsCoverTheTruthWhenRolesFollowTheRelease(t *testing.T) {
-	const trialCount, increase = 200, 0.02
-	coveredCount := 0
+func TestIntervalsOfAllRoundsCoverTheTruthWhenRolesFollowTheRelease(t *testing.T) {
+	const trialCount, roundCount, increase = 150, 3, 0.02
+	truth, coveredCount := simulation{nodeCount: 10, cpuIncrease: increase, processNoise: 0.03, isCandidateProposing: true}, 0
 	for seed := range uint64(trialCount) {
-		validators, _ := simulation{nodeCount: 10, cpuIncrease: increase, processNoise: 0.03, isCandidateProposing: true}.run(t, seed).pairRecordings()
-		if change := metricRules[0].measure(validators).Change; change.Lower <= increase && increase <= change.Upper {
+		random, isCovered := rand.New(rand.NewPCG(seed, 0)), true
+		experiment := Experiment{Baseline: "old", Candidate: "new", MaxRoundCount: roundCount, Limits: map[string]float64{CPUKey: 1, HeapGrowthKey: 1000}}
+		for range roundCount {
+			experiment.Rounds = append(experiment.Rounds, truth.runRound(t, random))
+			cpu, _ := compareCPUAndHeap(t, experiment)
+			isCovered = isCovered && cpu.Change.Lower <= increase && increase <= cpu.Change.Upper
+		}
+		if isCovered {
 			coveredCount++
 		}
 	}
@@ -119,9 +134,9 @@ func TestTooLittleEvidenceIsUnchecked(t *testing.T) {
 	for name, change := range map[string]func(*Experiment){
 		"noise":       func(e *Experiment) { *e = simulation{nodeCount: 4, processNoise: 0.3}.run(t, 1) },
 		"three nodes": func(e *Experiment) { *e = simulation{nodeCount: 3}.run(t, 1) },
-		"no nodes":    func(e *Experiment) { e.Periods = [2][]profiling.Recording{} },
+		"no nodes":    func(e *Experiment) { e.Rounds[0] = Round{} },
 		"over a fifth omitted": func(e *Experiment) {
-			e.Periods[0][0].Failure, e.Periods[1][1].Release, e.Periods[1][2].Usage = "exited", "third", e.Periods[1][2].Usage[:1]
+			e.Rounds[0][0][0].Failure, e.Rounds[0][1][1].Release, e.Rounds[0][1][2].Usage = "exited", "third", e.Rounds[0][1][2].Usage[:1]
 		},
 	} {
 		experiment := simulation{nodeCount: 10}.run(t, 1)
@@ -135,6 +150,6 @@ func TestTooLittleEvidenceIsUnchecked(t *testing.T) {
 
 func TestIntervalUsesStudentsQuantile(t *testing.T) {
 	for degreesOfFreedom, expected := range map[int]float64{2: 4.303, 8: 2.306, 2000: 1.961} {
-		require.InDelta(t, expected, newInterval(0, 1, degreesOfFreedom).Upper, 0.001)
+		require.InDelta(t, expected, sample{errorRate: 1 - Confidence}.newInterval(0, 1, degreesOfFreedom).Upper, 0.001)
 	}
 }

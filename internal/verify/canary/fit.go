@@ -7,7 +7,8 @@ import (
 	"rowena.example/snownet/internal/platform/diagnostics"
 )
 
-const fitIterationCount = 100
+// The fit ends once no factor changes by more than fitTolerance.
+const fitTolerance, maxFitIterationCount = 1e-5, 300
 
 // The factors of the cost in one second.
 const (
@@ -38,14 +39,14 @@ func classifyRole(before, after diagnostics.Usage) (role int) {
 	return role
 }
 
-func (r metricRule) listSeconds(validators []validator) (seconds []second) {
-	for index, paired := range validators {
+func (r metricRule) listSeconds(usable sample) (seconds []second) {
+	for index, paired := range usable.validators {
 		for side, recording := range paired.recordings {
 			for sampleIndex, after := range recording.Usage[1:] {
 				before, period := recording.Usage[sampleIndex], paired.getPeriod(side)
 				seconds = append(seconds, second{
 					cost: r.readCost(after) - r.readCost(before), work: r.readWork(after) - r.readWork(before), period: period,
-					levels: [factorCount]int{2*index + side, classifyRole(before, after), 2*sampleIndex + period},
+					levels: [factorCount]int{2*index + side, classifyRole(before, after), usable.periodCount*sampleIndex + period},
 				})
 			}
 		}
@@ -53,50 +54,62 @@ func (r metricRule) listSeconds(validators []validator) (seconds []second) {
 	return seconds
 }
 
+// costModel has the value of each level of each factor.
+type costModel [factorCount][]float64
+
+func (m *costModel) predictCost(measured second, omittedFactor int) float64 {
+	cost := measured.work
+	for factor, level := range measured.levels {
+		if factor != omittedFactor {
+			cost *= m[factor][level]
+		}
+	}
+	return cost
+}
+
+// scaleFactor makes the predicted cost of each level of factor equal its measured cost, and returns the largest relative change.
+func (m *costModel) scaleFactor(seconds []second, factor int) (change float64) {
+	observed, predicted := make([]float64, len(m[factor])), make([]float64, len(m[factor]))
+	for _, measured := range seconds {
+		observed[measured.levels[factor]] += measured.cost
+		predicted[measured.levels[factor]] += m.predictCost(measured, factor)
+	}
+	for level, previous := range m[factor] {
+		if m[factor][level] = 0; predicted[level] > 0 && observed[level] > 0 {
+			m[factor][level] = observed[level] / predicted[level]
+			change = max(change, math.Abs(previous/m[factor][level]-1))
+		}
+	}
+	return change
+}
+
 // fitRates returns each process's cost for a unit of work, had it had the average roles of its period. It fits
 // cost = work × process × role × time by iterative proportional scaling. So a role's cost is estimated from the
 // processes that had it for a while, and does not count against the release that the protocol gave it to.
-func (r metricRule) fitRates(validators []validator) [][2]float64 {
-	seconds := r.listSeconds(validators)
-	var factors [factorCount][]float64
-	for factor := range factors {
+func (r metricRule) fitRates(usable sample) [][2]float64 {
+	seconds := r.listSeconds(usable)
+	var fit costModel
+	for factor := range fit {
 		levelCount := 0
 		for _, measured := range seconds {
 			levelCount = max(levelCount, measured.levels[factor]+1)
 		}
-		factors[factor] = slices.Repeat([]float64{1}, levelCount)
+		fit[factor] = slices.Repeat([]float64{1}, levelCount)
 	}
-	predictCost := func(measured second, omittedFactor int) float64 {
-		cost := measured.work
-		for factor, level := range measured.levels {
-			if factor != omittedFactor {
-				cost *= factors[factor][level]
-			}
-		}
-		return cost
-	}
-	for iteration := range fitIterationCount * factorCount {
-		factor := iteration % factorCount
-		observed, predicted := make([]float64, len(factors[factor])), make([]float64, len(factors[factor]))
-		for _, measured := range seconds {
-			observed[measured.levels[factor]] += measured.cost
-			predicted[measured.levels[factor]] += predictCost(measured, factor)
-		}
-		for level := range observed {
-			if factors[factor][level] = 0; predicted[level] > 0 {
-				factors[factor][level] = observed[level] / predicted[level]
-			}
+	for range maxFitIterationCount {
+		if max(fit.scaleFactor(seconds, processFactor), fit.scaleFactor(seconds, roleFactor), fit.scaleFactor(seconds, timeFactor)) < fitTolerance {
+			break
 		}
 	}
-	var periodCost, periodWork [2]float64
+	periodCost, periodWork := make([]float64, usable.periodCount), make([]float64, usable.periodCount)
 	for _, measured := range seconds {
-		periodCost[measured.period] += predictCost(measured, processFactor)
+		periodCost[measured.period] += fit.predictCost(measured, processFactor)
 		periodWork[measured.period] += measured.work
 	}
-	rates := make([][2]float64, len(validators))
-	for index, paired := range validators {
+	rates := make([][2]float64, len(usable.validators))
+	for index, paired := range usable.validators {
 		for side := range rates[index] {
-			rates[index][side] = factors[processFactor][2*index+side] * periodCost[paired.getPeriod(side)] / periodWork[paired.getPeriod(side)]
+			rates[index][side] = fit[processFactor][2*index+side] * periodCost[paired.getPeriod(side)] / periodWork[paired.getPeriod(side)]
 		}
 	}
 	return rates

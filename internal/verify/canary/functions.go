@@ -31,9 +31,9 @@ type Function struct {
 }
 
 // findFunctions returns the functions that certainly cost more in the candidate, and explain a part of totalIncrease.
-func (r metricRule) findFunctions(validators []validator, totalIncrease float64) (functions []Function, err error) {
+func (r metricRule) findFunctions(usable sample, totalIncrease float64) (functions []Function, err error) {
 	pairsByName := map[string][][2]float64{}
-	for index, paired := range validators {
+	for index, paired := range usable.validators {
 		for side, recording := range paired.recordings {
 			costs, err := r.attribute(recording)
 			if err != nil {
@@ -43,15 +43,15 @@ func (r metricRule) findFunctions(validators []validator, totalIncrease float64)
 			transferCount := countTransfers(recording) * float64(len(recording.Usage)) / float64(len(recording.Usage)-1)
 			for name, cost := range costs {
 				if pairsByName[name] == nil {
-					pairsByName[name] = make([][2]float64, len(validators))
+					pairsByName[name] = make([][2]float64, len(usable.validators))
 				}
 				pairsByName[name][index][side] = cost / transferCount
 			}
 		}
 	}
 	for name, pairs := range pairsByName {
-		if increase := estimateDifference(validators, pairs); increase != nil && increase.Lower > 0 && increase.Estimate >= minFunctionShare*totalIncrease {
-			functions = append(functions, Function{name, estimateMean(pairs, baselineSide).Estimate, estimateMean(pairs, candidateSide).Estimate, *increase})
+		if increase := usable.estimateDifference(pairs); increase != nil && increase.Lower > 0 && increase.Estimate >= minFunctionShare*totalIncrease {
+			functions = append(functions, Function{name, usable.estimateMean(pairs, baselineSide).Estimate, usable.estimateMean(pairs, candidateSide).Estimate, *increase})
 		}
 	}
 	slices.SortFunc(functions, func(x, y Function) int {

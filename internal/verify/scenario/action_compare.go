@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -25,8 +27,12 @@ import (
 const (
 	defaultCPULimit        = 0.05
 	defaultHeapGrowthLimit = 24
+	defaultMaxRoundCount   = 3
+	// roundTimeMargin times the length of the last round must remain of the timeout for another to begin.
+	roundTimeMargin = 1.2
 	// minPeriodSeconds has two measurements of the heap.
 	minPeriodSeconds = 3
+	maxRoundDuration = 20 * time.Minute
 	// warmUpDuration lets the last restarted node open its streams and fill its caches.
 	warmUpDuration = 2 * time.Second
 	// restartBatchCount keeps nine tenths of a large network up.
@@ -35,9 +41,11 @@ const (
 	profileDirectoryName = "profiles"
 )
 
-// CompareAction runs the experiment of package canary. Each of its two periods is half of the step's Duration.
+// CompareAction runs the experiment of package canary. Each period is half of the step's Duration. It adds
+// rounds until the result is conclusive, as far as MaxRoundCount and the step's Timeout allow.
 type CompareAction struct {
 	Baseline, Candidate string
+	MaxRoundCount       int
 	// Limits is canary.Experiment.Limits.
 	Limits map[string]float64
 }
@@ -48,9 +56,10 @@ func (a *CompareAction) newDecoder(d *fileDecoder, step *Step) decoder {
 	for _, key := range canary.ListRelativeKeys() {
 		limits[key] = decodeAndStore(decodePercentage, func(limit float64) { a.Limits[key] = limit })
 	}
+	a.MaxRoundCount = defaultMaxRoundCount
 	decode := decodeFields(fields{
 		"baseline": d.decodeStepRelease(step, "baseline", &a.Baseline), "candidate": d.decodeStepRelease(step, "candidate", &a.Candidate),
-		"max_increase": decodeFields(limits, nil),
+		"max_increase": decodeFields(limits, nil), "max_rounds": decodeInteger(&a.MaxRoundCount, 1),
 	}, nil)
 	return d.deferCheck("compare", decode, func() error {
 		if a.Candidate == "" || a.Candidate == a.Baseline {
@@ -70,51 +79,71 @@ func decodePercentage(fraction *float64) decoder {
 }
 
 func (*CompareAction) validateDuration(step Step) error {
-	if limit := 2 * profiling.MaxCPUSeconds * time.Second; step.Duration == 0 || step.Duration > limit {
-		return fmt.Errorf("compare requires the key for, with the time to measure, of at most %s", limit)
+	if step.Duration == 0 || step.Duration > maxRoundDuration {
+		return fmt.Errorf("compare requires the key for, with the time to measure in each round, of at most %s", maxRoundDuration)
 	}
 	return nil
 }
 
 func (a *CompareAction) applyAction(ctx context.Context, r *rehearsal, step Step, seed uint64) (string, error) {
+	experiment := canary.Experiment{Baseline: a.Baseline, Candidate: a.Candidate, Limits: a.Limits, MaxRoundCount: a.MaxRoundCount}
+	random, deadline := rand.New(rand.NewPCG(seed, 0)), time.Now().Add(step.Duration+step.Timeout)
+	var recordings []profiling.Recording
+	for {
+		startedAt := time.Now()
+		round, err := a.runRound(ctx, r, max(minPeriodSeconds, int(step.Duration.Seconds()/2)), random)
+		if err != nil {
+			return "", err
+		}
+		experiment.Rounds, recordings = append(experiment.Rounds, round), slices.Concat(recordings, round[0], round[1])
+		comparison, err := canary.Compare(experiment)
+		if err != nil {
+			return "", err
+		}
+		hasTime := time.Until(deadline).Seconds() > roundTimeMargin*time.Since(startedAt).Seconds()
+		if comparison.IsConclusive() || comparison.RoundCount == a.MaxRoundCount || !hasTime {
+			comparison.Step = step.Name
+			comparison.Profiles, err = r.saveProfiles(step, recordings)
+			r.comparisons.Store(step.Index, comparison)
+			return fmt.Sprintf("%s ran both releases, in %s", inventory.FormatNodeCount(comparison.NodeCount), english.Plural(comparison.RoundCount, "round", "")), err
+		}
+		r.network.ReportProgress("round %d is inconclusive, so another follows", comparison.RoundCount)
+	}
+}
+
+func (a *CompareAction) runRound(ctx context.Context, r *rehearsal, periodSeconds int, random *rand.Rand) (round canary.Round, err error) {
 	statuses, err := r.network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
-		return "", err
+		return round, err
 	}
-	nodes := collections.Filter(statuses.Nodes, func(node inventory.NodeStatus) bool {
-		return node.State == inventory.Active && !node.Unmanaged && !hasFault(node)
-	})
-	halves := splitNodes(nodes, seed)
-	experiment := canary.Experiment{Baseline: a.Baseline, Candidate: a.Candidate, Limits: a.Limits}
-	options := profiling.Options{CPUSeconds: max(minPeriodSeconds, int(step.Duration.Seconds()/2)), HasHeap: true, HasUsage: true}
+	var nodes []inventory.Node
+	for _, status := range statuses.Nodes {
+		if status.State == inventory.Active && !status.Unmanaged && !status.HostUnreachable && !hasFault(status) {
+			nodes = append(nodes, status.Node)
+		}
+	}
+	halves := splitNodes(nodes, random)
 	for period, releases := range [][2]string{{a.Candidate, a.Baseline}, {a.Baseline, a.Candidate}} {
 		if err := r.restartHalves(ctx, halves, releases); err != nil {
-			return "", err
+			return round, err
 		}
 		r.conformance.waitForRelease(ctx, a.Candidate)
 		clock.Sleep(ctx, warmUpDuration)
+		r.network.ReportProgress("measuring for %d s, with %s on %s", periodSeconds, inventory.FormatNames(halves[period]), a.Candidate)
 		resumeChecks := r.conformance.suspendChecks()
-		r.network.ReportProgress("measuring period %d of 2 for %d s", period+1, options.CPUSeconds)
-		experiment.Periods[period], err = profiling.Record(ctx, r.network.Observer, collections.Map(nodes, func(node inventory.NodeStatus) inventory.Node { return node.Node }), options)
+		round[period], err = profiling.Record(ctx, r.network.Observer, nodes, profiling.Options{CPUSeconds: periodSeconds, HasHeap: true, HasUsage: true})
 		if resumeChecks(); err != nil {
-			return "", err
+			return round, err
 		}
 	}
-	comparison, err := canary.Compare(experiment)
-	if err != nil {
-		return "", err
-	}
-	comparison.Step = step.Name
-	comparison.Profiles, err = r.saveProfiles(step, slices.Concat(experiment.Periods[:]...))
-	r.comparisons.Store(step.Index, comparison)
-	return fmt.Sprintf("%s ran both releases", inventory.FormatNodeCount(comparison.NodeCount)), err
+	return round, nil
 }
 
 // splitNodes divides nodes at random into halves that differ by at most one node on each host and in each site.
-func splitNodes(nodes []inventory.NodeStatus, seed uint64) (halves [2][]string) {
+func splitNodes(nodes []inventory.Node, random *rand.Rand) (halves [2][]string) {
 	nodes = slices.Clone(nodes)
-	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(nodes), func(x, y int) { nodes[x], nodes[y] = nodes[y], nodes[x] })
-	slices.SortStableFunc(nodes, func(x, y inventory.NodeStatus) int {
+	random.Shuffle(len(nodes), func(x, y int) { nodes[x], nodes[y] = nodes[y], nodes[x] })
+	slices.SortStableFunc(nodes, func(x, y inventory.Node) int {
 		return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Host, y.Host))
 	})
 	for index, node := range nodes {
@@ -137,17 +166,20 @@ func (r *rehearsal) restartHalves(ctx context.Context, halves [2][]string, relea
 	return nil
 }
 
-// restartOnRelease returns when the named nodes vote again. It skips the checks of a rollout, which would take longer than the measurement.
+// restartOnRelease returns when the named nodes vote again. It skips the waits of a rollout, which would take longer than the measurement.
 func (r *rehearsal) restartOnRelease(ctx context.Context, names []string, release string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	statuses, err := r.network.GetStatus(ctx, plan.Selector{Names: names})
+	statuses, err := r.network.GetStatus(ctx, plan.Selector{})
 	if err != nil {
 		return err
 	}
+	if faulty := collections.Filter(statuses.Nodes, func(node inventory.NodeStatus) bool { return isDiverged(node) || plan.HasDisagreement(node) }); len(faulty) > 0 {
+		return fmt.Errorf("the releases disagree on %s, so no more nodes are moved", inventory.FormatNames(inventory.ListNames(faulty)))
+	}
 	namesByTarget := map[string][]string{}
-	for _, node := range statuses.Nodes {
+	for _, node := range collections.Filter(statuses.Nodes, func(node inventory.NodeStatus) bool { return slices.Contains(names, node.Name) }) {
 		target := release
 		if node.Release == release {
 			target = "" // A rollout skips the nodes that have its release.
@@ -204,7 +236,7 @@ func newComparisonCheck(comparison canary.Comparison, metric canary.Metric, ende
 	case metric.Change == nil:
 		check.Detail = fmt.Sprintf("%s gave a measurement of both releases; expected at least %d, and four fifths of all", inventory.FormatNodeCount(comparison.NodeCount), canary.MinNodeCount)
 	case metric.Verdict == finding.Unchecked:
-		check.Detail += ", an interval that contains the limit; measure for longer, or with more nodes or a higher rate"
+		check.Detail += ", an interval that contains the limit; raise for, max_rounds and timeout, or use more nodes"
 	case metric.Verdict == finding.Fail:
 		message := fmt.Sprintf("measured %s against release %s", metric.FormatChange(), comparison.Baseline)
 		if len(metric.Functions) > 0 {

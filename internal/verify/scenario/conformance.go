@@ -55,7 +55,7 @@ type conformanceRunner struct {
 	// err is why the checks could not begin. hasEnded is true once no more results will come.
 	err      error
 	hasEnded bool
-	// hasFailed is true once a check has failed. stopTimeline is then called, since the verdict is certain.
+	// hasFailed is true once the verdict is certain: a node has diverged, or a check has failed, which also calls stopTimeline.
 	hasFailed    bool
 	stopTimeline func(cause error)
 	// checkMutex is held by each run of the checks, and shared by the measurements that exclude those.
@@ -88,6 +88,11 @@ func (c *conformanceRunner) runUntilDone(ctx context.Context, network *apply.Exe
 		return 2
 	}
 	for clock.Sleep(ctx, conformancePollInterval) {
+		if slices.ContainsFunc(getStatuses(), isDiverged) {
+			c.mutex.Lock()
+			c.hasFailed = true
+			c.mutex.Unlock()
+		}
 		nodes := slices.DeleteFunc(slices.Clone(getStatuses()), func(node inventory.NodeStatus) bool { return !node.IsServing() || hasFault(node) })
 		if len(nodes) == 0 {
 			continue

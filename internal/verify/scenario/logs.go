@@ -50,7 +50,9 @@ type logRecord struct {
 	Release     string    `json:"release"`
 	ValidatorID string    `json:"validator_id"`
 	Height      uint64    `json:"height"`
-	line        string
+	// Difference says at which transfer and account the node's results differ from a proposer's.
+	Difference string `json:"difference"`
+	line       string
 	// writtenAt dates a line that states no Time. It is zero if the host does not tell.
 	writtenAt time.Time
 }
@@ -162,6 +164,24 @@ func (r *rehearsal) findLoggedErrors() (findings []finding.Finding) {
 		if index := slices.IndexFunc(records, r.isLoggedError); index >= 0 {
 			findings = append(findings, finding.New("logged_error", finding.Fail, finding.Location{Time: records[index].Time, Node: name}, "%s logged %.600s", name, records[index].line))
 		}
+	}
+	return findings
+}
+
+// findDivergences returns a finding for each node that has diverged, and for the first difference between
+// results that any has logged. A faulty proposer causes such a difference before it diverges.
+func (r *rehearsal) findDivergences() []finding.Finding {
+	findings := slices.Collect(maps.Values(r.monitor.divergences))
+	var first finding.Finding
+	for name, records := range r.logs {
+		index := slices.IndexFunc(records, func(record logRecord) bool { return record.Difference != "" && !record.Time.Before(r.startedAt) })
+		if index >= 0 && (first.Node == "" || records[index].Time.Before(first.Time)) {
+			location := finding.Location{Time: records[index].Time, Node: name, Height: records[index].Height}
+			first = finding.New("difference", finding.Fail, location, "%s", records[index].Difference)
+		}
+	}
+	if first.Node != "" {
+		findings = append(findings, first)
 	}
 	return findings
 }

@@ -215,6 +215,8 @@ func isWaitingToJoin(status inventory.NodeStatus) bool {
 	return status.State == inventory.Active && status.IsServing() && !status.Detail.Voting
 }
 
+func isDiverged(status inventory.NodeStatus) bool { return status.Health == client.HealthDiverged }
+
 func isNotVoting(status inventory.NodeStatus) bool { return !status.IsVotingAndServing() }
 
 // observeNode records a node's divergence or exit, and returns its new observation.

@@ -184,6 +184,9 @@ func TestExamples(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			test, example := newRehearsalTest(t), examples[filepath.Base(path)]
+			if contents, err := os.ReadFile(path); err == nil && bytes.Contains(contents, []byte("max_rounds: 3")) {
+				path = test.writeFile(strings.Replace(string(contents), "max_rounds: 3", "max_rounds: 1", 1))
+			}
 			run := test.runScenario(t.Context(), path, "--rate=100", "--seed=1", "--nodes", example.nodeCount, "--time-scale", example.timeScale)
 			test.expectProblems(run)
 			test.expectEvents(run, example.expectedEvents...)

@@ -213,7 +213,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 	newNodeCheck := func(name, failure string, violations []finding.Finding) report.Check {
 		detail := fmt.Sprintf("%d samples of every node's status", len(r.monitor.samples))
 		if len(violations) > 0 {
-			detail = inventory.FormatNodeCount(len(violations))
+			detail = english.Plural(len(violations), "finding", "")
 		}
 		return newFindingsCheck(report.RunGroup, name, failure, detail, violations)
 	}
@@ -225,7 +225,7 @@ func (r *rehearsal) checkNodes() []report.Check {
 		logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true
 	}
 	checks := []report.Check{
-		newNodeCheck("No node diverges", "A node diverged", slices.Collect(maps.Values(r.monitor.divergences))),
+		newNodeCheck("No node diverges", "A node diverged", r.findDivergences()),
 		newNodeCheck("No node crashes by itself", "A node crashed", r.findCrashes()),
 		newNodeCheck("No intact node loses its key or its membership", "An intact node lost its key or its membership", append(r.findEarlyEvictions(),
 			r.listUnexplained(r.monitor.keyChanges, "key_change", "replaced its key, as after a damaged or restored disk", exitMargin, events.Wipe, events.Recover)...)),
