@@ -42,7 +42,7 @@ type job struct {
 	Transfer chain.Transfer
 }
 
-// outcome is the end of a job. Result.Status is empty if the transfer is still pending.
+// outcome is the end of a job. Result.Status is empty if the transfer is still pending, or if its Reason is a replaced key.
 type outcome struct {
 	JobID      uint64
 	SentAt     time.Duration
@@ -256,6 +256,8 @@ func (g *generator) recordOutcome(jobID uint64, sentAt time.Duration, answer cli
 	result := outcome{JobID: jobID, SentAt: sentAt}
 	if answer.Err == nil {
 		result.Result, result.Node = answer.Result, answer.Node
+	} else if client.HasCode(answer.Err, client.CodeKeyReplaced) {
+		result.Result.Reason, result.Node = client.CodeKeyReplaced, answer.Node
 	} else if _, isRefused := errors.AsType[*client.Error](answer.Err); isRefused {
 		result.Refusal, result.Node = answer.Err.Error(), answer.Node
 	}

@@ -85,6 +85,8 @@ type Summary struct {
 	LostNonces uint64 `json:"lost_nonces,omitempty"`
 	// equalWinnerCount counts those of LostNonces whose winner differs only in its reference.
 	equalWinnerCount uint64
+	// replacedKeyCount counts those of Pending that were refused with client.CodeKeyReplaced.
+	replacedKeyCount uint64
 	// Unverified counts the payments of a resumed run that are pruned, so that another client may have used their nonce.
 	Unverified uint64 `json:"unverified,omitempty"`
 	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
@@ -133,8 +135,11 @@ func (s *Summary) Check() error {
 	if s.ViolationCount > 0 {
 		failures = append(failures, fmt.Errorf("%d answers are wrong; the first is %s", s.ViolationCount, s.Violations[0]))
 	}
-	if s.Pending > 0 {
-		failures = append(failures, fmt.Errorf("%d of %d transfers are still pending; see `snownet status`, or raise --drain-timeout", s.Pending, s.Submitted))
+	if s.replacedKeyCount > 0 {
+		failures = append(failures, fmt.Errorf("%d transfers were not paid, because their senders' keys were replaced during the run; --results lists them as pending with the reason key_replaced", s.replacedKeyCount))
+	}
+	if s.Pending > s.replacedKeyCount {
+		failures = append(failures, fmt.Errorf("%d of %d transfers are still pending; see `snownet status`, or raise --drain-timeout", s.Pending-s.replacedKeyCount, s.Submitted))
 	}
 	if s.LostNonces > 0 {
 		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another command or client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))

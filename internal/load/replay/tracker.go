@@ -176,6 +176,9 @@ func (t *tracker) endJobs(delivered delivery) {
 			t.applyAnswer(row, result)
 		} else if result.Refusal != "" {
 			t.recordViolation(row, "%s refused it: %s", result.Node, result.Refusal)
+		} else if result.Result.Reason == client.CodeKeyReplaced {
+			row.Reason, row.AbandonedUnixMilli = client.CodeKeyReplaced, t.timeZero.Add(result.AnsweredAt).UnixMilli()
+			t.summary.replacedKeyCount++
 		} else {
 			t.undecided, row.AbandonedUnixMilli = append(t.undecided, row.Payment), t.timeZero.Add(result.AnsweredAt).UnixMilli()
 		}

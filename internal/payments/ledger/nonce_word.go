@@ -59,7 +59,7 @@ func appendRuns(runs []nonceRange, account uint32, word recentWord) []nonceRange
 // getUnusableBits returns the nonces of word that are used or expired.
 func (l *Ledger) getUnusableBits(word nonceWord) uint64 {
 	account := uint32(word.account)
-	nextNonce := l.accounts[account].nextNonce
+	nextNonce := l.GetNextNonce(account)
 	if word.first >= nextNonce {
 		return 0
 	}

@@ -77,16 +77,18 @@ func TestVerdictCoversEveryInputOfTheCheck(t *testing.T) {
 	otherKeys := slices.Clone(accounts)
 	otherKeys.SetAccount(original[39].From, [32]byte{1}, 0)
 	for name, change := range map[string]func(*verdict.Job){
-		"nothing":   func(*verdict.Job) {},
-		"reference": func(job *verdict.Job) { job.Transfers[39].Reference++ },
-		"sender":    func(job *verdict.Job) { job.Transfers[39].From++ },
-		"receiver":  func(job *verdict.Job) { job.Transfers[39].To++ },
-		"amount":    func(job *verdict.Job) { job.Transfers[39].Amount++ },
-		"nonce":     func(job *verdict.Job) { job.Transfers[39].Nonce++ },
-		"signature": func(job *verdict.Job) { job.Transfers[39].Signature[63]++ },
-		"key":       func(job *verdict.Job) { job.Authority.PublicKeys = otherKeys },
-		"genesis":   func(job *verdict.Job) { job.Authority.GenesisHash[0]++ },
-		"count":     func(job *verdict.Job) { job.Parts[0].Count++ },
+		"nothing":     func(*verdict.Job) {},
+		"reference":   func(job *verdict.Job) { job.Transfers[39].Reference++ },
+		"sender":      func(job *verdict.Job) { job.Transfers[39].From++ },
+		"receiver":    func(job *verdict.Job) { job.Transfers[39].To++ },
+		"amount":      func(job *verdict.Job) { job.Transfers[39].Amount++ },
+		"nonce":       func(job *verdict.Job) { job.Transfers[39].Nonce++ },
+		"signature":   func(job *verdict.Job) { job.Transfers[39].Signature[63]++ },
+		"key":         func(job *verdict.Job) { job.Authority.PublicKeys = otherKeys },
+		"carried key": func(job *verdict.Job) { job.Transfers[39].SenderKey = chain.NewPublicKey([32]byte{1}) },
+		"new key":     func(job *verdict.Job) { job.Transfers[39].PublicKey = chain.NewPublicKey([32]byte{1}) },
+		"genesis":     func(job *verdict.Job) { job.Authority.GenesisHash[0]++ },
+		"count":       func(job *verdict.Job) { job.Parts[0].Count++ },
 	} {
 		job := newBlockJob(buildTransfers(41), chain.Part{Count: 40, Verdicts: issueVerdicts("own", original, 1, 2, 3)})
 		change(job)

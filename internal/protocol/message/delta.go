@@ -36,7 +36,7 @@ func EncodeDelta(block, base *chain.Block) []byte {
 	var remainder []chain.Transfer
 	for _, transfer := range block.Transfers {
 		index, found := indexes[transfer.Payment]
-		if !found || base.Transfers[index].Signature != transfer.Signature {
+		if !found || base.Transfers[index] != transfer {
 			index, remainder = remainderIndex, append(remainder, transfer)
 		}
 		delta = binary.BigEndian.AppendUint16(delta, index)

@@ -182,7 +182,7 @@ func (c *Cluster) findOverdueEviction() error {
 
 func (c *Cluster) checkPromisedLatency(since time.Duration) {
 	for _, r := range c.clients.listRequests(since, c.now+1) {
-		if r.rival == nil && r.latency > promisedLatency {
+		if r.rival == nil && !r.isNearKeyChange && r.latency > promisedLatency {
 			c.checker.fail("P3: a conflict-free transfer, sent at %s, took %s with 80%% of the validators up\n%s", r.sentAt.Round(time.Millisecond), r.latency.Round(time.Millisecond), c.describeRequest(r))
 			return
 		}

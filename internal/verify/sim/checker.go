@@ -61,7 +61,7 @@ type checker struct {
 
 func newChecker(c *Cluster) checker {
 	return checker{
-		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, reference: newReferenceLedger(c.genesis.AccountCount),
+		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, reference: newReferenceLedger(c.genesis),
 		blocks: map[chain.Hash]*blockHistory{}, voters: map[voterKey]voterHistory{}, forgetful: map[chain.ValidatorID]bool{},
 		ownedChildren: map[chain.Hash]chain.Hash{},
 	}
@@ -167,7 +167,11 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 func (k *checker) extendChain(block *chain.Block) {
 	members, _ := k.getRoster().ApplyUnder(block.Format, chain.Rules2, block.Height, block.Changes)
 	k.accepted, k.rosters = append(k.accepted, block), append(k.rosters, members)
-	result := referenceResult{outcomes: k.reference.applyBlock(block)}
+	outcomes, err := k.reference.applyBlock(block)
+	if err != nil {
+		k.fail("wrong answer: accepted block %d holds %v", block.Height, err)
+	}
+	result := referenceResult{outcomes: outcomes}
 	if k.checksBalances() {
 		result.balances = slices.Clone(k.reference.balances)
 	}

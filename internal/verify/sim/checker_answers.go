@@ -18,9 +18,10 @@ type answers struct {
 	// The outcomes of an executed block are the answers to every later look-up.
 	executed  []chain.ExecutedBlock
 	decisions []engine.Decision
+	refusals  []engine.Refusal
 	// balances are those at height, which is 0 unless checksBalances.
 	height   uint64
-	balances [fewAccountCount]uint64
+	balances []uint64
 }
 
 func (k *checker) checksBalances() bool { return k.cluster.genesis.AccountCount == fewAccountCount }
@@ -40,7 +41,7 @@ func (k *checker) checkAnswers(n *node, given *answers) {
 			k.onExecuted(k.blocks[executed.ID])
 		}
 	}
-	if given.height > 0 && !slices.Equal(given.balances[:], k.results[given.height-1].balances) {
+	if given.height > 0 && !slices.Equal(given.balances, k.results[given.height-1].balances) {
 		k.fail("wrong answer: %s has the balances %v at height %d, expected %v", n.name, given.balances, given.height, k.results[given.height-1].balances)
 	}
 	for _, decision := range given.decisions {

@@ -32,6 +32,9 @@ type request struct {
 	resendCount  int
 	isAnswered   bool
 	latency      time.Duration
+	// keyNumber is that of SenderKey. isNearKeyChange says that the transfer may have to wait for an account or a key.
+	keyNumber       int
+	isNearKeyChange bool
 }
 
 type clients struct {
@@ -42,6 +45,9 @@ type clients struct {
 	nextNonces  []uint64
 	// usesReferences gives two in three payments a reference. The two payments of one nonce then differ in nothing else.
 	usesReferences bool
+	// changesAccounts is set by startAccountChanges.
+	changesAccounts bool
+	keyRefusalCount int
 	// sharesPairs sends new transfers through pools, one in each site.
 	sharesPairs bool
 	pools       [siteCount]nodePair
@@ -118,6 +124,9 @@ func (c *Cluster) openRequest(payment chain.Payment) *request {
 
 func (c *Cluster) createRequest(payment chain.Payment) *request {
 	r := &request{Transfer: signPayment(payment, len(c.clients.requests)), sentAt: c.now}
+	if c.clients.changesAccounts {
+		c.chooseKey(r)
+	}
 	c.clients.requests, c.clients.open, c.clients.byPayment[payment] = append(c.clients.requests, r), append(c.clients.open, r), r
 	return r
 }
@@ -143,6 +152,9 @@ func (n *node) admitSubmissions() {
 				c.checker.checkSettled(n, height, r.Payment)
 				c.noteAnswer(n, r, sentAt)
 			})
+		case errors.Is(err, engine.ErrKeyReplaced):
+			height, keyNumber := n.engine.GetState().Height, r.keyNumber
+			m.runSerially(func() { c.noteKeyRefusal(n, height, r.Payment, keyNumber) })
 		case err != nil:
 			m.runSerially(func() { c.noteRefusal(n, r) })
 		}

@@ -24,6 +24,7 @@ type family struct {
 
 var families = map[string]family{
 	DefaultFamily: {configureChaos, runChaos},
+	"accounts":    {configureAccounts, runAccounts},
 	"churn":       {configureChurn, runChurn},
 	"heal":        {configureHealthy, runHeal},
 	"sickness":    {configureHealthy, runSickness},

@@ -165,7 +165,7 @@ func (n *node) step() {
 
 // publishAnswers passes what the node tells its clients to the checker, and then to the clients.
 func (n *node) publishAnswers(output *engine.Output) {
-	if len(output.Executed) == 0 && len(output.Decided) == 0 {
+	if len(output.Executed) == 0 && len(output.Decided)+len(output.Refused) == 0 {
 		return
 	}
 	c, m := n.cluster, n.machine
@@ -175,7 +175,7 @@ func (n *node) publishAnswers(output *engine.Output) {
 	given := answers{acceptedHeight: n.disk.acceptedHeight, executed: slices.Clone(output.Executed), decisions: slices.Clone(output.Decided)}
 	if c.checker.checksBalances() {
 		state := n.engine.GetState()
-		given.height = state.Height
+		given.height, given.balances, given.refusals = state.Height, make([]uint64, state.Ledger.CountAccounts()), slices.Clone(output.Refused)
 		for index := range given.balances {
 			given.balances[index] = state.Ledger.GetBalance(uint32(index))
 		}
@@ -187,6 +187,9 @@ func (n *node) publishAnswers(output *engine.Output) {
 			if r := c.clients.byPayment[decision.Payment]; r != nil { // A forged transfer has no request.
 				c.noteAnswer(n, r, sentAt)
 			}
+		}
+		for _, refusal := range given.refusals {
+			c.noteKeyRefusal(n, given.height, refusal.Payment, refusal.KeyNumber)
 		}
 	})
 }

@@ -28,6 +28,8 @@ type referenceBlock struct {
 	epoch uint32
 	// balances are those after the block. Blocks without an accepted transfer share them.
 	balances []uint64
+	// keys has those that this block and its ancestors have given each account, oldest first.
+	keys map[uint32][]accountKey
 }
 
 // epochStart is the first block of an epoch, and the time at which the test learned of it.
@@ -42,6 +44,7 @@ type epochStart struct {
 // referenceChain is the test's own copy of the chain, which it executes on a map of nonces and a slice of balances.
 type referenceChain struct {
 	genesisHash string
+	depth       uint64
 	// blocks is indexed by the height minus 1.
 	blocks      []referenceBlock
 	outcomes    map[nonceKey]outcome
@@ -70,25 +73,34 @@ func (c *referenceChain) appendBlock(block client.Block) error {
 	if block.Height != c.getHeight()+1 || block.ParentID != parent.id {
 		return fmt.Errorf("block %d has the parent %.8s, but block %d is %.8s", block.Height, block.ParentID, c.getHeight(), parent.id)
 	}
-	balances := parent.balances
+	next := referenceBlock{block.ID, block.Epoch, parent.balances, parent.keys}
 	if len(block.Transfers) > 0 {
-		balances = slices.Clone(balances)
+		next.balances = slices.Clone(next.balances)
 	}
 	for _, transfer := range block.Transfers {
+		if expected, isFound := parent.findKeyInForce(transfer.From, block.Height); !isFound || transfer.SenderKey != expected {
+			return fmt.Errorf("block %d has %+v, whose key is not in force", block.Height, transfer)
+		}
+		transfer.SenderKey = client.PublicKey{} // A statement does not have it.
 		key, expectedReason := nonceKey{transfer.From, transfer.Nonce}, ""
 		if _, isUsed := c.outcomes[key]; isUsed {
 			expectedReason = client.ReasonNonceConflict
-		} else if c.outcomes[key] = (outcome{transfer, block.Height}); balances[transfer.From] < transfer.Amount {
+		} else if c.outcomes[key] = (outcome{transfer, block.Height}); next.balances[transfer.From] < transfer.Amount {
 			expectedReason = client.ReasonInsufficientFunds
 		} else {
-			balances[transfer.From] -= transfer.Amount
-			balances[transfer.To] += transfer.Amount
+			if transfer.Kind != "" {
+				if err := next.applyAccountChange(transfer, block.Height, c.depth); err != nil {
+					return err
+				}
+			}
+			next.balances[transfer.From] -= transfer.Amount
+			next.balances[transfer.To] += transfer.Amount
 		}
 		if transfer.Reason != expectedReason || (transfer.Status == client.StatusAccepted) != (expectedReason == "") {
 			return fmt.Errorf("block %d has %+v, expected the reason %q", block.Height, transfer, expectedReason)
 		}
 	}
-	c.blocks = append(c.blocks, referenceBlock{block.ID, block.Epoch, balances})
+	c.blocks = append(c.blocks, next)
 	return nil
 }
 
@@ -257,9 +269,9 @@ func (c *referenceChain) checkResult(payment client.Payment, result client.Resul
 	switch {
 	case !isDecided || decided.height > result.Position.Height:
 		return errNoOutcome
-	case decided.Payment != payment && result.Reason == client.ReasonNonceConflict:
+	case decided.GetSignedPayment() != payment && result.Reason == client.ReasonNonceConflict:
 		return nil
-	case decided.Payment != payment || decided.Status != result.Status || decided.Reason != result.Reason || decided.height != result.Height:
+	case result.Account != 0 && result.Account != decided.To, decided.GetSignedPayment() != payment || decided.Status != result.Status || decided.Reason != result.Reason || decided.height != result.Height:
 		return fmt.Errorf("block %d has %+v", decided.height, decided.BlockTransfer)
 	}
 	return nil

@@ -57,7 +57,7 @@ func (w *world) startClients() {
 	self := w.clientMachine.Start(machine.Command{Arguments: []string{getBinaryPath(w.clientMachine, defaultRelease), clientProgram}})
 	dialer, running := self.GetEnvironment().Transport, w.listRunningNodes()
 	c := &clients{httpClient: httpclient.NewWithDialer(&http.Transport{IdleConnTimeout: 5 * time.Second}, dialer), disturbedAt: time.Now()}
-	w.chain.genesisHash, w.chain.outcomes = running[0].config.GenesisHash.String(), map[nonceKey]outcome{}
+	w.chain.genesisHash, w.chain.depth, w.chain.outcomes = running[0].config.GenesisHash.String(), w.depth, map[nonceKey]outcome{}
 	var seedErr, signerErr, poolErr error
 	c.seed, seedErr = keys.ReadSeed(filepath.Join(w.operators[0].directory, "account-seed"))
 	c.signer, signerErr = client.NewSigner(w.chain.genesisHash)
@@ -269,7 +269,7 @@ func (w *world) claimBlock(source *nodeProcess, block client.Block) {
 		for _, transfer := range block.Transfers {
 			if transfer.Reason != client.ReasonNonceConflict {
 				result := client.Result{Status: transfer.Status, Reason: transfer.Reason, Height: block.Height, ChainView: client.ChainView{Position: position}}
-				err = errors.Join(err, c.checkResult(transfer.Payment, result))
+				err = errors.Join(err, c.checkResult(transfer.GetSignedPayment(), result))
 			}
 		}
 		return err
@@ -293,7 +293,7 @@ func (w *world) readStatement(target *nodeProcess, account uint32) error {
 	w.addClaim(claim{promise: "P5", description: description, position: page.Position, check: func(c *referenceChain) error {
 		isListed := map[outcome]bool{}
 		for _, listed := range page.Transfers {
-			transfer := outcome{client.BlockTransfer{Payment: listed.Payment, Status: listed.Status, Reason: listed.Reason}, listed.Height}
+			transfer := outcome{client.BlockTransfer{Payment: listed.Payment, Kind: listed.Kind, Status: listed.Status, Reason: listed.Reason}, listed.Height}
 			if isListed[transfer] = true; listed.Reason != client.ReasonNonceConflict && c.outcomes[nonceKey{listed.From, listed.Nonce}] != transfer {
 				return fmt.Errorf("the chain lacks %+v", listed)
 			}
