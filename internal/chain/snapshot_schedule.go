@@ -5,12 +5,13 @@ import (
 	"math/bits"
 )
 
-// The defaults of ScheduleSnapshots. See journal/paged-state.md.
+// The defaults of ScheduleSnapshots. See journal/paged-state.md and journal/rolling-restarts.md.
 const (
-	// minSnapshotBytes bounds what a new or restarted node replays, and snapshotBytesPerAccount keeps the
-	// snapshots, at about 6 bytes an account, from writing much more than the blocks do.
-	minSnapshotBytes, snapshotBytesPerAccount = 64 << 20, 3
-	minSnapshotStep                           = 256
+	// The bytes of blocks between snapshots bound what a new or restarted node replays. They are four times those of a
+	// snapshot, at about 6 bytes an account, from minSnapshotBytes to largeSnapshotBytes, and then at least half of them.
+	minSnapshotBytes, largeSnapshotBytes     = 24 << 20, 64 << 20
+	blockBytesPerAccount, minBytesPerAccount = 24, 3
+	minSnapshotStep                          = 128
 	// accountsPerDelay is the number of accounts that are hashed within 2*Depth blocks.
 	accountsPerDelay = 1 << 24
 	// accountsPerIntervalBlock is the number of accounts for each block between the snapshots of an idle chain.
@@ -25,7 +26,8 @@ func (p Parameters) ScheduleSnapshots(accountCount int, isIntervalFixed bool) Pa
 	if isIntervalFixed {
 		delay = min(delay, p.SnapshotInterval/2)
 	} else {
-		p.SnapshotStep, p.SnapshotBytes = max(minSnapshotStep, roundUpToPowerOfTwo(2*delay)), max(minSnapshotBytes, snapshotBytesPerAccount*accounts)
+		p.SnapshotStep = max(minSnapshotStep, roundUpToPowerOfTwo(2*delay))
+		p.SnapshotBytes = max(minSnapshotBytes, min(blockBytesPerAccount*accounts, largeSnapshotBytes), minBytesPerAccount*accounts)
 		p.SnapshotInterval = max(p.SnapshotInterval, p.SnapshotStep, min(roundUpToPowerOfTwo(accounts/accountsPerIntervalBlock), maxDefaultSnapshotInterval))
 	}
 	p.ExtraSnapshotDelay = delay - min(delay, 2*p.Depth)

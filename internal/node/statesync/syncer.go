@@ -16,8 +16,8 @@ import (
 // probeSize is the number of peers that ProbePeers asks.
 const probeSize = 2
 
-// minSkippedSteps is the number of snapshot steps from which a node with a chain prefers a snapshot to blocks.
-const minSkippedSteps = 4
+// A node with a chain prefers a snapshot to blocks if it skips minSkippedSteps snapshot steps and minSkippedHeights, or an interval.
+const minSkippedSteps, minSkippedHeights = 4, 1024
 
 // ErrForked means that the peers' chain does not extend the local one, so nothing can be imported.
 var ErrForked = errors.New("the network's chain does not extend this node's chain")
@@ -114,7 +114,7 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	}
 	target := peers.chooseTarget(head.Height + 1)
 	// A snapshot leaves a gap for backfill, so a node that has history takes one only to skip many blocks.
-	minSnapshotHeight, minSkippedBlocks := head.Height+1, min(s.parameters.SnapshotInterval, minSkippedSteps*s.parameters.GetSnapshotStep())
+	minSnapshotHeight, minSkippedBlocks := head.Height+1, min(s.parameters.SnapshotInterval, max(minSkippedHeights, minSkippedSteps*s.parameters.GetSnapshotStep()))
 	if head.Height > 0 && target > 0 {
 		minSnapshotHeight += minSkippedBlocks
 	}
