@@ -106,6 +106,12 @@ func (d *driver) run(ctx context.Context) error {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
+		// Until the node votes, it needs all the CPU that its machine can spare.
+		for !d.runner.getStatus().Voting {
+			if !d.runner.network.Sleep(ctx, superviseInterval) {
+				return nil
+			}
+		}
 		reserveHeap(ctx, n.genesis.AccountCount)
 		return nil
 	})
