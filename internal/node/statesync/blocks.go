@@ -33,9 +33,9 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 	if err != nil {
 		return err
 	}
-	holders := peers.excludeArchives(peers.listHolders(head.Height+1, target))
+	holders, rotation := peers.orderSources(peers.listHolders(head.Height+1, target), rand.Int())
 	var headers []linkedHeader
-	err = downloadFromAny(ctx, s.client, holders, rand.Int(), func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
+	err = downloadFromAny(ctx, s.client, holders, rotation, func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
 		return s.client.fetchHeaders(ctx, peer, head.Height+1, target)
 	}, func(_ chain.ValidatorID, reply []linkedHeader) error {
 		if reply[len(reply)-1].id != anchor.id {
@@ -50,7 +50,7 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 	if parent := headers[0].Parent; parent != head.BlockID {
 		return fmt.Errorf("%w: at height %d, peers have block %s and this node has %s", ErrForked, head.Height, parent, head.BlockID)
 	}
-	return s.importBatches(ctx, replica, holders, splitBatches(headers))
+	return s.importBatches(ctx, replica, peers, splitBatches(headers))
 }
 
 // splitBatches takes a header's UndecidedTransfers as the bound on its block's size, which no header states.
@@ -66,7 +66,7 @@ func splitBatches(headers []linkedHeader) (batches [][]linkedHeader) {
 }
 
 // importBatches downloads parallelBatches batches at a time, and imports them in order.
-func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []chain.ValidatorID, batches [][]linkedHeader) error {
+func (s *Syncer) importBatches(ctx context.Context, replica Replica, peers survey, batches [][]linkedHeader) error {
 	type result struct {
 		blocks []*chain.Block
 		err    error
@@ -85,7 +85,9 @@ func (s *Syncer) importBatches(ctx context.Context, replica Replica, holders []c
 				if index == 0 {
 					clock.Sleep(ctx, time.Duration(next)*batchStartInterval)
 				}
-				blocks, err := s.client.fetchBatch(ctx, holders, next, batches[next])
+				headers := batches[next]
+				holders, rotation := peers.orderSources(peers.listHolders(headers[0].Height, headers[len(headers)-1].Height), next)
+				blocks, err := s.client.fetchBatch(ctx, holders, rotation, headers)
 				download <- result{blocks, err}
 			})
 		}

@@ -23,6 +23,8 @@ const (
 	// A sample is sampleSize random peers and up to sampledArchives archive nodes.
 	sampleSize      = 6
 	sampledArchives = 3
+	// A catch-up also asks maxMachinePeers validators of its own machine, whose bytes cross no network.
+	maxMachinePeers = 3
 	// allArchives is the archive count of a sample from which a node concludes that data is gone.
 	allArchives = math.MaxInt
 	// queryTimeout bounds a call with a small reply, including the TLS handshake.
@@ -101,6 +103,17 @@ func (c *Client) drawSample(archiveCount int) []chain.ValidatorID {
 		}
 	}
 	return append(archives, others...)
+}
+
+// listMachinePeers returns up to maxMachinePeers other validators of this node's machine.
+func (c *Client) listMachinePeers() (ids []chain.ValidatorID) {
+	machine := c.network.GetSelf().Profile.Machine
+	for _, peer := range c.network.ListPeers() {
+		if machine != 0 && peer.Profile.Machine == machine && len(ids) < maxMachinePeers {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
 }
 
 func (c *Client) sortIDsFailedLast(peers []chain.ValidatorID) []chain.ValidatorID {

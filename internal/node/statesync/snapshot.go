@@ -101,7 +101,7 @@ func (s *Syncer) syncSnapshotAt(ctx context.Context, peers survey, height uint64
 		startedAt := time.Now()
 		err, isRefused := s.refusedSnapshots[offer.hash]
 		if !isRefused {
-			err = s.downloadSnapshot(ctx, peers.excludeArchives(offer.holders), offer.manifest, &carrier.Header)
+			err = s.downloadSnapshot(ctx, peers, offer.holders, offer.manifest, &carrier.Header)
 		}
 		if err == nil {
 			s.logger.Info("downloaded snapshot", "height", height, "bytes", offer.manifest.Size, "peers", len(offer.holders), "duration_ms", time.Since(startedAt).Milliseconds())
@@ -156,7 +156,7 @@ func (c *Client) fetchManifest(ctx context.Context, peer chain.ValidatorID, heig
 
 // downloadSnapshot fetches the chunks that an earlier attempt did not store. It moves to another
 // peer when one fails or sends a chunk with the wrong hash.
-func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.ValidatorID, manifest snapshot.Manifest, carrier *chain.Header) (err error) {
+func (s *Syncer) downloadSnapshot(ctx context.Context, peers survey, holders []chain.ValidatorID, manifest snapshot.Manifest, carrier *chain.Header) (err error) {
 	download, err := s.storage.BeginDownload(manifest)
 	if err != nil {
 		return err
@@ -169,7 +169,8 @@ func (s *Syncer) downloadSnapshot(ctx context.Context, holders []chain.Validator
 	group.SetLimit(parallelChunks)
 	for _, index := range missing {
 		group.Go(func() error {
-			err := downloadFromAny(ctx, s.client, holders, index, func(ctx context.Context, peer chain.ValidatorID) ([]byte, error) {
+			sources, rotation := peers.orderSources(holders, index)
+			err := downloadFromAny(ctx, s.client, sources, rotation, func(ctx context.Context, peer chain.ValidatorID) ([]byte, error) {
 				return s.client.callBulk(ctx, peer, methodSnapshotChunk, chunkRequest{Height: manifest.Height, Index: index})
 			}, func(_ chain.ValidatorID, chunk []byte) error { return download.WriteChunk(index, chunk) })
 			if err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // minOtherHolders lets a download go on after one of its peers has failed.
@@ -24,6 +25,8 @@ type survey struct {
 	height uint64
 	// checkedHead is the block that the Verdict of each summary is about.
 	checkedHead Head
+	// machinePeers run on this node's machine.
+	machinePeers []chain.ValidatorID
 }
 
 func waitForAll(survey) bool { return false }
@@ -114,6 +117,25 @@ func (s survey) excludeArchives(holders []chain.ValidatorID) []chain.ValidatorID
 		return holders
 	}
 	return others
+}
+
+// excludePeers returns the survey of the other peers.
+func (s survey) excludePeers(peers []chain.ValidatorID) survey {
+	summaries := maps.Clone(s.summaries)
+	maps.DeleteFunc(summaries, func(peer chain.ValidatorID, _ summary) bool { return slices.Contains(peers, peer) })
+	return buildSurvey(s.asked, summaries)
+}
+
+// orderSources returns the holders to download a part from, and the rotation for that part's index. Parts go to
+// the holders on this node's machine if there are any, and to the others only if those fail or are slow.
+func (s survey) orderSources(holders []chain.ValidatorID, index int) (sources []chain.ValidatorID, rotation int) {
+	holders = slices.Sorted(slices.Values(holders))
+	isLocal := func(peer chain.ValidatorID) bool { return slices.Contains(s.machinePeers, peer) }
+	local, others := collections.Filter(holders, isLocal), s.excludeArchives(holders)
+	if len(local) == 0 {
+		return others, index
+	}
+	return collections.AppendAllUnique(local, others), index % len(local)
 }
 
 // sortArchivesLast returns holders in random order, and those that excludeArchives omits at the end.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/lineage"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -98,9 +100,17 @@ func (s *Syncer) Sync(ctx context.Context, replica Replica) (Step, error) {
 }
 
 func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.ValidatorID) (Step, error) {
-	// After a failure, the nearest peers that are ahead may be the ones that cannot help.
-	peers, err := s.client.surveyAnyChain(ctx, sample, s.storage.History.FindHighestDescendant(replica.GetHead()),
-		func(peers survey) bool { return !s.hasFailed && peers.isAheadOf(replica.GetHead()) })
+	var machinePeers []chain.ValidatorID
+	if !s.hasFailed { // After a failure, the nearest peers that are ahead may be the ones that cannot help.
+		machinePeers = s.client.listMachinePeers()
+	}
+	// The replies of this machine come at once, and must not cut the random sample short.
+	added := collections.Filter(machinePeers, func(peer chain.ValidatorID) bool { return !slices.Contains(sample, peer) })
+	peers, err := s.client.surveyAnyChain(ctx, slices.Concat(sample, added), s.storage.History.FindHighestDescendant(replica.GetHead()),
+		func(peers survey) bool {
+			return !s.hasFailed && peers.excludePeers(added).isAheadOf(replica.GetHead())
+		})
+	peers.machinePeers = machinePeers
 	head := replica.GetHead()
 	err = errors.Join(s.checkPeersEpoch(ctx, peers, head), err)
 	if err != nil || !peers.isAheadOf(head) {
