@@ -139,7 +139,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	isStalled := idleTime > stallTimeout && (!e.peers.HasQuorum() || e.peers.GetQuorumTime() > stallTimeout)
 	// So is a pause, at first: a sync would download the blocks that the node is fetching.
 	isStuck := (isStalled || status.Lag > fetchTimeout) && min(idleTime, e.gates.GetRunningTime(now)) > fetchTimeout
-	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || isStuck)
+	status.NeedsSync = !isHalted && (e.gates.IsFarBehind() || e.gates.IsImporting() || isStuck)
 	if idleTime > stallTimeout {
 		status.Disagreement = e.findDisagreement()
 	}

@@ -167,7 +167,9 @@ func (p *Poller) observeBranch(from chain.ValidatorID, branch *message.Branch) (
 	if slot, isMember = p.peers.GetRoster().FindSlot(from); isMember {
 		p.chain.Observe(slot, branch)
 	}
-	p.fetcher.NoteBranch(from, branch, p.gates.CanVote() && p.peers.IsMember(p.chain.GetRoot().Height+1))
+	if !p.gates.IsImporting() {
+		p.fetcher.NoteBranch(from, branch, p.gates.CanVote() && p.peers.IsMember(p.chain.GetRoot().Height+1))
+	}
 	return slot, isMember
 }
 

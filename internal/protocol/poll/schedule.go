@@ -160,6 +160,10 @@ func (p *Poller) StartRounds(hasWork bool) {
 	p.recheckClaimant()
 	s := &p.schedule
 	s.contests = p.chain.AppendContests(s.contests[:0])
+	if p.gates.IsImporting() {
+		p.startPlainRound(false, 0)
+		return
+	}
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
 	s.usesGossip, s.countsInTree = p.shouldGossip(), p.shouldCountInTree()
 	p.chain.SetMaxDeferral(p.getMaxDeferral())

@@ -67,6 +67,7 @@ type Gates struct {
 	// heightMarks has the reported heights above the durable one, lowest first.
 	heightMarks  []heightMark
 	trailedUntil time.Duration
+	imports      importState
 
 	disk                          diskEvidence
 	isDiskUnverified, needsNewKey bool
@@ -176,6 +177,7 @@ func (g *Gates) Update() (hasNewReports bool) {
 	g.expireEpochClaims()
 	g.updateTrailing()
 	g.settleDispute()
+	g.updateImport()
 	if g.phase == CheckingDisk {
 		g.updateDiskGate()
 	}
