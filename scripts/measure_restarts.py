@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a join, a rolling restart or a power loss under load, on the pinned hosts of measure_dense.py.
+"""Times a join, a rolling restart, a power loss or a slow host under load, on the pinned hosts of measure_dense.py.
 
 For each action it prints the command's duration and the stages of each start, in seconds from the launch of the
 process. Other options are those of measure_dense.py, of which the first of --rates counts.
@@ -9,6 +9,7 @@ process. Other options are those of measure_dense.py, of which the first of --ra
 
 import argparse
 import json
+import multiprocessing
 import os
 import signal
 import statistics
@@ -38,11 +39,39 @@ def read_stage_times(node: dict[str, Any], since: float) -> dict[str, float]:
     return stage_times
 
 
+def steal_core(core: int, share: float) -> None:
+    os.sched_setaffinity(0, {core})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    while True:
+        busy_until = time.monotonic() + share * measure_dense.STEAL_PERIOD_SECONDS
+        while time.monotonic() < busy_until:
+            pass
+        time.sleep((1 - share) * measure_dense.STEAL_PERIOD_SECONDS)
+
+
+def slow_last_host(network: measure_dense.Network, share: float) -> None:
+    """Takes share of the last host's core for 15 s, and prints how many blocks its slowest validator is behind each second."""
+    nodes = json.loads(network.require_command("status", "--json"))["nodes"]
+    slowed = [node for node in nodes if node["host"] == max(other["host"] for other in nodes)]
+    thief = multiprocessing.Process(target=steal_core, args=(network.arguments.host_cores[-1], share), daemon=True)
+    thief.start()
+    lags = []
+    for second in range(20):
+        if second == 15:
+            thief.kill()
+        time.sleep(1)
+        heights = [measure_dense.read_metrics(node["api_url"])["snownet_accepted_height"] for node in [*slowed, nodes[0]]]
+        lags.append(round(heights[-1] - min(heights)))
+    print(f"slow: blocks behind {lags}")
+
+
 def run_action(network: measure_dense.Network, action: str) -> None:
     began_at = time.time()
     if action == "power":
         host = network.nodes[-1]["host"]
         network.require_command("fault", "kill", "--host", host, "--for", "5s")
+        while any(node["health"] != "serving" for node in json.loads(network.require_command("status", "--json", "--host", host))["nodes"]):
+            time.sleep(0.2)
     else:
         network.require_command(*{"add": ["add"], "restart": ["restart", "--all"], "upgrade": ["restart", "--all", "--to-release", "candidate"]}[action])
     print(f"{action}: {time.time() - began_at:.1f} s")
@@ -55,7 +84,8 @@ def run_action(network: measure_dense.Network, action: str) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--actions", type=lambda text: text.split(","), default=["add", "restart"], help="of add, restart, upgrade and power")
+    parser.add_argument("--actions", type=lambda text: text.split(","), default=["add", "restart"], help="of add, restart, upgrade, power and slow")
+    parser.add_argument("--stolen-share", type=float, default=0.6, help="the share of a core that `slow` takes, which needs CAP_SYS_NICE")
     parser.add_argument("--delay", type=float, default=25, help="the seconds of load before the first action")
     parser.add_argument("--candidate", help="the binary that `upgrade` moves to")
     options, sys.argv[1:] = parser.parse_known_args()
@@ -72,7 +102,10 @@ def main() -> int:
                 try:
                     time.sleep(options.delay)
                     for action in options.actions:
-                        run_action(network, action)
+                        if action == "slow":
+                            slow_last_host(network, options.stolen_share)
+                        else:
+                            run_action(network, action)
                 finally:
                     replay.send_signal(signal.SIGINT)
                 measure_dense.print_summary(arguments.rates[0], json.loads(replay.communicate()[0]))
