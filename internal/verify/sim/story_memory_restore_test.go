@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // buildMemorySnapshots returns copies of the nodes at the beginning of a story, by running its seed again.
 func (c *Cluster) buildMemorySnapshots(t *testing.T) []*node {
 	t.Helper()
-	twin, err := NewCluster(c.seed, len(c.nodes), c.genesis.Parameters)
+	twin, err := NewCluster(c.seed, len(c.nodes), chain.DefaultParameters())
 	require.NoError(t, err)
 	twin.setLoad(chaosLoad)
 	twin.runUntilRecovered(5 * time.Second)
