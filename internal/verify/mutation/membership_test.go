@@ -14,6 +14,11 @@ var membershipBugs = []plantedBug{
 		"protocol/membership", "TestEarlyJoinRetiresNoKey", "Should be empty",
 	},
 	{
+		"imports: never fetching again after a failed import", "protocol/readiness/imports.go",
+		" || now-max(state.sampledAt, g.lastProgressAt) > 2*interval", "",
+		"protocol/readiness", "TestImportWithoutProgressGivesWayToFetches", "the import has made no progress",
+	},
+	{
 		"epoch claims: taking any block for one of the node's own chain", "node/epoch_filter.go",
 		"stored.FindAncestorID(head.Height) == head.BlockID", "!stored.FindAncestorID(head.Height).IsZero()",
 		"node", "TestLaterEpochStopsANodeUntilItsSenderDeniesIt", "abstains after three confirmations",
