@@ -253,11 +253,18 @@ type HeightRange struct {
 
 // Traffic holds a node's totals since its process started. Two readings give rates and percentiles.
 type Traffic struct {
-	AcceptedTransfers uint64    `json:"accepted_transfers" doc:"Accepted transfers of the blocks that this process executed, wherever they were submitted."`
-	RejectedAnswers   uint64    `json:"rejected_answers" doc:"Transfers that were pending at this node and were rejected."`
-	LatencyBoundsMs   []float64 `json:"latency_bounds_ms" doc:"Ascending upper bounds of the buckets of latency_counts."`
-	LatencyCounts     []uint64  `json:"latency_counts" doc:"Transfers that were pending at this node, by time from submission to answer. The last bucket has no upper bound."`
-	LastConflictID    string    `json:"last_conflict_id,omitempty" doc:"ID of the latest transfer that was pending at this node and lost a nonce conflict."`
+	AcceptedTransfers uint64       `json:"accepted_transfers" doc:"Accepted transfers of the blocks that this process executed, wherever they were submitted."`
+	RejectedAnswers   uint64       `json:"rejected_answers" doc:"Transfers that were pending at this node and were rejected."`
+	LatencyBoundsMs   []float64    `json:"latency_bounds_ms" doc:"Ascending upper bounds of the buckets of latency_counts."`
+	LatencyCounts     []uint64     `json:"latency_counts" doc:"Transfers that were pending at this node, by time from submission to answer. The last bucket has no upper bound."`
+	SlowestAnswers    []SlowAnswer `json:"slowest_answers,omitempty" doc:"Bounds on the slowest answer since any earlier status, in rising order of answer_count and falling order of latency_ms."`
+	LastConflictID    string       `json:"last_conflict_id,omitempty" doc:"ID of the latest transfer that was pending at this node and lost a nonce conflict."`
+}
+
+// SlowAnswer bounds the latency of the answers after the previous SlowAnswer.
+type SlowAnswer struct {
+	AnswerCount uint64  `json:"answer_count" doc:"The sum of latency_counts after this answer."`
+	LatencyMs   float64 `json:"latency_ms" doc:"No answer since the previous element took longer."`
 }
 
 // SyncStatus is the progress of a node's catch-up or backfill.

@@ -41,6 +41,8 @@ type metricSet struct {
 	rejectedAnswers   prometheus.Counter
 	lastConflictLoser atomic.Pointer[chain.Payment]
 
+	slowestAnswers slowestAnswers
+
 	verificationSeconds, writtenBytes prometheus.Counter
 }
 
@@ -75,6 +77,7 @@ func (m *metricSet) newHandler() http.Handler {
 }
 
 func (m *metricSet) observeStages(stages []engine.StageTime) {
+	m.slowestAnswers.addStages(stages) // It comes first, so that it covers whatever a reader finds in the histogram.
 	var stage engine.Stage
 	var observer prometheus.Observer
 	for _, measurement := range stages {

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -8,6 +11,43 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
 )
+
+// maxSlowAnswerCount is about the number of records among a million random latencies.
+const maxSlowAnswerCount = 16
+
+// slowestAnswers keeps each answer that no later one has exceeded, so it gives the maximum since any count of answers.
+type slowestAnswers struct {
+	mutex       sync.Mutex
+	answers     []client.SlowAnswer
+	answerCount uint64
+}
+
+func (s *slowestAnswers) addStages(stages []engine.StageTime) {
+	var added client.SlowAnswer
+	for _, measurement := range stages {
+		if measurement.Stage == engine.StageTotal {
+			added.AnswerCount, added.LatencyMs = added.AnswerCount+1, max(added.LatencyMs, float64(measurement.Duration.Milliseconds()))
+		}
+	}
+	if added.AnswerCount == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answerCount += added.AnswerCount
+	added.AnswerCount = s.answerCount
+	s.answers = append(slices.DeleteFunc(s.answers, func(answer client.SlowAnswer) bool { return answer.LatencyMs <= added.LatencyMs }), added)
+	if len(s.answers) > maxSlowAnswerCount { // The two oldest become one, which still bounds both.
+		s.answers[1].LatencyMs = s.answers[0].LatencyMs
+		s.answers = slices.Delete(s.answers, 0, 1)
+	}
+}
+
+func (s *slowestAnswers) listAnswers() []client.SlowAnswer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.answers)
+}
 
 // countRejections counts the rejections among decisions, and keeps the latest loser of a conflict.
 func (m *metricSet) countRejections(decisions []engine.Decision) {
@@ -40,6 +80,7 @@ func (m *metricSet) readTraffic(genesisHash chain.Hash) client.Traffic {
 		cumulativeCount = bucket.GetCumulativeCount()
 	}
 	traffic.LatencyCounts = append(traffic.LatencyCounts, histogram.GetSampleCount()-cumulativeCount)
+	traffic.SlowestAnswers = m.slowestAnswers.listAnswers()
 	return traffic
 }
 

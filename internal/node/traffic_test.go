@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -27,5 +29,24 @@ func TestTrafficReportsTheMetrics(t *testing.T) {
 	expectedCounts[slices.Index(traffic.LatencyBoundsMs, 300)], expectedCounts[len(latencyBuckets)] = 2, 1
 	if traffic.AcceptedTransfers != 1 || traffic.RejectedAnswers != 2 || traffic.LastConflictID != rivalPayment.FormatID(genesisHash) || !slices.Equal(traffic.LatencyCounts, expectedCounts) {
 		t.Errorf("got %+v, expected 1 accepted, 2 rejected, the rival's ID and latency counts %v", traffic, expectedCounts)
+	}
+}
+
+func TestSlowestAnswersBoundEverySuffix(t *testing.T) {
+	var slowest slowestAnswers
+	var latencies []float64
+	for index := range 100 {
+		latencyMs := 1000 - 7*index + 40*(index%3)
+		slowest.addStages([]engine.StageTime{{Stage: engine.StageTotal, Duration: time.Duration(latencyMs) * time.Millisecond}})
+		latencies = append(latencies, float64(latencyMs))
+	}
+	answers := slowest.listAnswers()
+	require.Len(t, answers, maxSlowAnswerCount)
+	for count := range latencies {
+		index := slices.IndexFunc(answers, func(answer client.SlowAnswer) bool { return answer.AnswerCount > uint64(count) })
+		require.GreaterOrEqual(t, answers[index].LatencyMs, slices.Max(latencies[count:]))
+		if index > 0 {
+			require.Equal(t, slices.Max(latencies[count:]), answers[index].LatencyMs)
+		}
 	}
 }

@@ -76,6 +76,8 @@ type histogram struct {
 	boundsMs   []float64
 	counts     []uint64
 	totalCount uint64
+	// maxMs bounds every latency. It is infinite if a node's release does not tell.
+	maxMs float64
 }
 
 // addDifference adds the latencies observed between two readings. It ignores a node whose bounds
@@ -90,14 +92,23 @@ func (h *histogram) addDifference(previous, current client.Traffic) {
 	} else if !slices.Equal(h.boundsMs, current.LatencyBoundsMs) {
 		return
 	}
+	var previousCount, addedCount uint64
 	for index := range h.counts {
 		count := current.LatencyCounts[index] - previous.LatencyCounts[index]
 		h.counts[index] += count
-		h.totalCount += count
+		previousCount, addedCount = previousCount+previous.LatencyCounts[index], addedCount+count
+	}
+	if h.totalCount += addedCount; addedCount == 0 {
+		return
+	}
+	if index := slices.IndexFunc(current.SlowestAnswers, func(answer client.SlowAnswer) bool { return answer.AnswerCount > previousCount }); index >= 0 {
+		h.maxMs = max(h.maxMs, current.SlowestAnswers[index].LatencyMs)
+	} else {
+		h.maxMs = math.Inf(1)
 	}
 }
 
-// estimateQuantile interpolates linearly inside the quantile's bucket, as Prometheus does. It returns
+// estimateQuantile interpolates linearly inside the quantile's bucket, which ends at the slowest answer. It returns
 // nil for an empty histogram, and the highest bound with isCapped for the unbounded bucket.
 func (h *histogram) estimateQuantile(quantile float64) (valueMs *float64, isCapped bool) {
 	if h.totalCount == 0 {
@@ -107,7 +118,7 @@ func (h *histogram) estimateQuantile(quantile float64) (valueMs *float64, isCapp
 	for index, upperMs := range h.boundsMs {
 		count := float64(h.counts[index])
 		if count >= rank {
-			return new(roundToTenth(lowerMs + (upperMs-lowerMs)*rank/count)), false
+			return new(roundToTenth(lowerMs + (max(lowerMs, min(upperMs, h.maxMs))-lowerMs)*rank/count)), false
 		}
 		rank, lowerMs = rank-count, upperMs
 	}
