@@ -13,7 +13,7 @@ import (
 const defaultAuditTimeout = 30 * time.Minute
 
 func newAuditCommand(app *application) *cobra.Command {
-	var options audit.Options
+	options := audit.Options{Fees: audit.FeeTable{}}
 	var duration time.Duration
 	command := &cobra.Command{
 		Use:   "audit",
@@ -41,6 +41,7 @@ its verdict.`,
 	flags := command.Flags()
 	flags.StringVar(&options.ResultsFile, "results", "", "check the answers in this results `file` of a replay")
 	flags.BoolVar(&options.ReplayAll, "replay-all", false, "replay every stored block, however long the chain is")
+	flags.Var(options.Fees, "rules", "the ledger of a later rule version, such as 3:fee=1,fee_basis_points=25,fee_account=0; may be repeated")
 	flags.BoolVar(&options.Follow, "follow", false, "keep checking until interrupted")
 	flags.DurationVar(&duration, "duration", 0, "stop following after this long (default: --timeout, or no limit)")
 	flags.Float64Var(&options.ProbeRate, "probe-rate", audit.DefaultProbeRate, "probe transfers a second while following; 0 sends none")

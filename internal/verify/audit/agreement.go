@@ -166,12 +166,14 @@ func (a *auditor) checkAccountTables(ctx context.Context) {
 	if tableCount == 0 && lastError != nil {
 		a.findings.recordMissingEvidence(checkAccountTable, finding.Location{}, "%d serving nodes did not list their accounts: %v", failureCount, lastError)
 	}
+	a.checkReportedSupplies(ctx)
 	if err := a.reference.model.checkSupply(); err != nil {
 		a.findings.recordViolation(checkSupply, finding.Location{Height: a.reference.replayedHeight}, "at height %d %v", a.reference.replayedHeight, err)
 	}
 }
 
 func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) error {
+	var sum tableSum
 	for from, count := 0, a.genesis.AccountCount; from < count; from += accountPageSize {
 		requestContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
 		page, err := node.api.WithMinHeight(a.reference.height).ListAccounts(requestContext, uint32(from), accountPageSize)
@@ -181,6 +183,7 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 		}
 		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
 		a.extendReference(ctx, page.AcceptedHeight)
+		sum.addPage(page.AcceptedHeight)
 		if count = page.AccountCount; a.reference.replayedFrom <= page.AcceptedHeight+1 && page.AcceptedHeight <= a.reference.replayedHeight {
 			count = a.reference.model.adoptAccountCount(page.AcceptedHeight, count)
 		}
@@ -197,9 +200,11 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 					node.Name, text, page.NextNonces[offset], from+offset)
 				return nil
 			}
+			sum.addBalance(balance)
 			a.reference.checkAccount(node.Name, client.Account{Index: uint32(from + offset), Balance: balance, NextNonce: nextNonce, AcceptedHeight: page.AcceptedHeight})
 		}
 	}
+	a.checkTableSum(node, &sum)
 	return a.checkKeyTable(ctx, node)
 }
 

@@ -211,16 +211,25 @@ func TestUnknownRuleVersion(t *testing.T) {
 		n := newHealthyNetwork(t)
 		n.ruleVersion = 3
 		unaffordable, frozen := newTransfer(3, 0, openingBalance, 0, client.ReasonInsufficientFunds), newTransfer(3, 0, 1, 1, "account_frozen")
-		n.appendBlock(n.nodes, unaffordable, frozen)
+		n.appendBlock(n.nodes, unaffordable, frozen, newTransfer(2, 0, 1, 1000, ""))
 		n.addRow(4000, unaffordable, 4, results.KindOverdraft)
 		n.addRow(4000, frozen, 4, results.KindOverdraft)
 		for _, node := range n.nodes {
-			node.balanceOffset = 1
+			node.fee = 1
 		}
 		return n
 	}
 	report := newNetworkWithFee().runAudit()
-	checkIncomplete(t, report, agreement, "funds, balances and the supply from height 4 on")
+	checkIncomplete(t, report, agreement, "funds and balances from height 4 on")
+
+	for message, mintMoney := range map[string]func(*fakeNode){
+		"the balances that n1 lists":   func(node *fakeNode) { node.balanceOffset = 1 },
+		"n1 reports that the balances": func(node *fakeNode) { node.supplyOffset = 1 },
+	} {
+		n := newNetworkWithFee()
+		mintMoney(n.nodes[1])
+		checkVerdict(t, n.runAudit(), agreement, finding.Fail, message)
+	}
 
 	n := newNetworkWithFee()
 	n.appendBlock(n.nodes, newTransfer(0, 2, 1, 0, ""))

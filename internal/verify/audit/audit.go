@@ -46,6 +46,8 @@ type Options struct {
 	// ReplayAll replays every stored block. It gains exact outcomes for the middle of a long chain,
 	// and is off because it takes time in proportion to the chain. See journal/history-checker.md.
 	ReplayAll bool
+	// Fees specifies the ledgers of the rule versions that this program lacks.
+	Fees FeeTable
 
 	// Follow polls every node until Stop is closed. Run then makes its last checks and returns.
 	Follow bool
@@ -140,12 +142,15 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 	if err != nil {
 		return nil, err
 	}
+	if err := options.Fees.CheckAccounts(genesis.AccountCount); err != nil {
+		return nil, err
+	}
 	findings := &findings{reportProgress: reportProgress}
 	return &auditor{
 		network: network, options: options, genesis: genesis, findings: findings, announcedEpoch: announcedEpoch,
 		httpClient:            inventory.NewHTTPClient(network.GetConnector(), idleConnectionCount),
 		optionalTransferLimit: maxOptionalTransfers, indexedDecisionLimit: maxIndexedDecisions, comparisonTimeout: comparisonTimeout,
-		reference: newReferenceChain(genesis, balances, findings), lastProgressTime: time.Now(),
+		reference: newReferenceChain(genesis, balances, options.Fees, findings), lastProgressTime: time.Now(),
 		linkHealthTimes: map[linkFaultKey][]interval{}, disputedHeights: map[uint64]bool{},
 	}, nil
 }

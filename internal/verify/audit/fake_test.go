@@ -44,7 +44,9 @@ type fakeNode struct {
 	digestSuffix  string
 	historyFrom   uint64
 	balanceOffset uint64
-	disagreement  *client.Disagreement
+	// fee is what the node charges for each transfer of rule version 3, in favor of account 1. supplyOffset is an error in its sum alone.
+	fee, supplyOffset uint64
+	disagreement      *client.Disagreement
 	// isDown closes every connection, hasNoDisk fails ReadStoredHead, and hasNoIndex answers 404 to look-ups.
 	isDown, hasNoDisk, hasNoIndex bool
 	readCount                     int
@@ -80,6 +82,7 @@ type fakeNetwork struct {
 	mutex sync.Mutex
 	// ruleVersion is that of the blocks that are appended next.
 	ruleVersion uint8
+	fees        FeeTable
 	nodes       []*fakeNode
 	events      events.Timeline
 	rows        []results.Row
@@ -226,7 +229,7 @@ func checkIncomplete(t *testing.T, report *Report, index promiseIndex, text stri
 	}
 }
 
-func (n *fakeNetwork) runAudit() *Report { return runAuditor(n.t, n.newAuditor(Options{})) }
+func (n *fakeNetwork) runAudit() *Report { return runAuditor(n.t, n.newAuditor(Options{Fees: n.fees})) }
 
 // checkVerdict checks one promise's verdict, and that the report mentions text.
 func checkVerdict(t *testing.T, report *Report, index promiseIndex, expected finding.Verdict, text string) {
@@ -293,6 +296,10 @@ func (node *fakeNode) computeBalances() []uint64 {
 			if transfer.Status == client.StatusAccepted {
 				balances[transfer.From] -= transfer.Amount
 				balances[transfer.To] += transfer.Amount
+				if block.RuleVersion == 3 {
+					balances[transfer.From] -= node.fee
+					balances[1] += node.fee
+				}
 			}
 		}
 	}
@@ -401,6 +408,8 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 			return []any{node.editPage(page)}
 		}
 		return []any{page}
+	case resource == "supply":
+		return []any{client.Supply{AcceptedHeight: height, Total: fmt.Sprint(n.genesis.Supply + node.supplyOffset)}}
 	case resource == "account-changes":
 		return []any{client.AccountChangePage{AcceptedHeight: height}}
 	case resource == "accounts":

@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 )
 
-// highestKnownRules is the last rule version whose ledger the model implements.
+// highestKnownRules is the last rule version whose ledger the model implements without a Fee.
 const highestKnownRules = uint8(chain.Rules2)
 
 // modelAccount bounds a balance: low <= balance <= high. The bounds are equal from genesis on, or
@@ -31,6 +31,8 @@ type model struct {
 	// knowsRules is false from the first block of an unknown rule version on. The model then checks
 	// only that each nonce is used once.
 	knowsRules bool
+	// fee is that of the rule version of the block that is being replayed.
+	fee Fee
 	// allowsExpiry is true if the chain may have had a block of rule version 1, under which nonces expire.
 	allowsExpiry bool
 }
@@ -100,18 +102,28 @@ func (m *model) applyTransfer(height uint64, transfer client.BlockTransfer) erro
 }
 
 func (m *model) applyPayment(height uint64, transfer client.BlockTransfer) error {
-	sender, receiver, amount := &m.accounts[transfer.From], &m.accounts[transfer.To], transfer.Amount
-	if transfer.Status != client.StatusAccepted {
-		if sender.low >= amount {
-			return fmt.Errorf("the sender has at least %d", sender.low)
-		}
-		sender.high = min(sender.high, amount-1)
+	charge, isPayable := m.fee.computeCharge(transfer.Amount)
+	sender, total := &m.accounts[transfer.From], transfer.Amount+charge
+	switch {
+	case transfer.Status != client.StatusAccepted && !isPayable:
 		return nil
-	}
-	if sender.high < amount {
+	case transfer.Status != client.StatusAccepted && sender.low >= total:
+		return fmt.Errorf("the sender has at least %d", sender.low)
+	case transfer.Status != client.StatusAccepted:
+		sender.high = min(sender.high, total-1)
+		return nil
+	case sender.high < total || !isPayable:
 		return fmt.Errorf("the sender has at most %d, so its balance would be negative", sender.high)
 	}
-	sender.low, sender.high = max(sender.low, amount)-amount, sender.high-amount
+	sender.low, sender.high = max(sender.low, total)-total, sender.high-total
+	if err := m.creditAccount(height, transfer.To, transfer.Amount); err != nil || charge == 0 {
+		return err
+	}
+	return m.creditAccount(height, m.fee.Account, charge)
+}
+
+func (m *model) creditAccount(height uint64, index uint32, amount uint64) error {
+	receiver := &m.accounts[index]
 	if receiver.low > m.supply-amount {
 		return fmt.Errorf("the receiver would have more than the supply of %d", m.supply)
 	}

@@ -34,6 +34,9 @@ type referenceChain struct {
 	linkedFrom, replayedFrom uint64
 	// replayedHeight is the height of the model.
 	replayedHeight uint64
+	// lastTransferHeight is that of the last replayed block with a transfer.
+	lastTransferHeight uint64
+	fees               FeeTable
 
 	sampledBlocks blockSample
 	// decisions stays empty unless keepsDecisions, since only answers are compared with it. buffer holds those of one block.
@@ -43,9 +46,9 @@ type referenceChain struct {
 	transferCount, balanceCount uint64
 }
 
-func newReferenceChain(genesis *chain.Genesis, openingBalances []uint64, findings *findings) *referenceChain {
+func newReferenceChain(genesis *chain.Genesis, openingBalances []uint64, fees FeeTable, findings *findings) *referenceChain {
 	return &referenceChain{
-		findings: findings, model: newModel(openingBalances, genesis), roster: newRosterHistory(genesis),
+		fees: fees, findings: findings, model: newModel(openingBalances, genesis), roster: newRosterHistory(genesis),
 		blockIDs: []chain.Hash{genesis.Hash}, linkedFrom: 1, replayedFrom: 1,
 	}
 }
@@ -97,10 +100,14 @@ func (r *referenceChain) appendBlock(source string, block client.Block) error {
 	}
 	r.roster.applyBlock(block)
 	r.replayedHeight = block.Height
-	if block.RuleVersion > highestKnownRules && r.model.knowsRules {
+	if len(block.Transfers) > 0 {
+		r.lastTransferHeight = block.Height
+	}
+	var hasFee bool
+	if r.model.fee, hasFee = r.fees[block.RuleVersion]; block.RuleVersion > highestKnownRules && !hasFee && r.model.knowsRules {
 		r.model.knowsRules = false
 		r.findings.recordOmission(checkRuleVersion, finding.Location{Height: block.Height},
-			"funds, balances and the supply from height %d on, because this program does not know the ledger of rule version %d",
+			"funds and balances from height %d on, because the ledger of rule version %d is unknown; specify it with --rules, or in a scenario under rules",
 			block.Height, block.RuleVersion)
 	}
 	r.model.allowsExpiry = block.RuleVersion <= uint8(chain.Rules1) || r.model.allowsExpiry || !r.model.complete

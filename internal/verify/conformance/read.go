@@ -43,11 +43,9 @@ func checkAccountReads(s *session) {
 		"a page from the second last account has %d balances and %d next nonces, expected %d", len(page.Balances), len(page.NextNonces), count)
 
 	var supply client.Supply
-	var status client.Status
 	s.get("/v1/supply").decodeSuccess(&supply)
-	s.get("/v1/status").decodeSuccess(&status)
 	expected := fmt.Sprint(s.genesis.Supply)
-	s.expect(supply.GenesisTotal == expected && (supply.Total == expected || !knowsLedger(status)),
+	s.expect(supply.GenesisTotal == expected && supply.Total == expected,
 		"the supply has total %s and genesis_total %s, expected %s", supply.Total, supply.GenesisTotal, expected)
 }
 

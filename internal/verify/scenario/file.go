@@ -24,6 +24,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/verify/audit"
 )
 
 // formatVersion is the only value of the optional key "version".
@@ -69,7 +70,7 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 	}
 	d := &fileDecoder{overrides: overrides, directory: directory}
 	d.Releases, d.Load.DoubleSpend = map[string]string{host.DefaultRelease: selfPath}, replay.DefaultDoubleSpend
-	d.Requirements = map[string][]exercise{}
+	d.Requirements, d.Fees = map[string][]exercise{}, audit.FeeTable{}
 	networkNode := root
 	err = decodeFields(fields{
 		"version": decodeScalar(new(int), fmt.Sprint(formatVersion), func(text string) (int, bool) { return formatVersion, text == fmt.Sprint(formatVersion) }),
@@ -80,6 +81,12 @@ func decodeScenario(data []byte, directory string, overrides Overrides) (*Scenar
 		},
 		"releases": decodeEntries(d.decodeRelease), "load": d.decodeLoad, "timeline": decodeSequence(d.decodeStep),
 		"limits": decodeLimits(&d.Limits, wholeRun), "require": decodeRequirements(d),
+		"rules": d.deferCheck("rules", decodeEntries(d.decodeFee), func() error {
+			if d.hasExistingGenesis() {
+				return nil
+			}
+			return d.Fees.CheckAccounts(d.Network.GetAccountCount())
+		}),
 		"conformance": decodeAndStore(decodeBool, func(isEnabled bool) { d.SkipsConformance = !isEnabled }),
 	}, nil)(root)
 	if err != nil {
@@ -239,6 +246,15 @@ func (d *fileDecoder) decodeRelease(name string, node ast.Node) error {
 		return nil
 	}
 	return checkBinary(path)
+}
+
+func (d *fileDecoder) decodeFee(version string, node ast.Node) error {
+	var fee audit.Fee
+	err := decodeEntries(func(key string, value ast.Node) error {
+		var text string
+		return cmp.Or(decodeText(&text)(value), fee.SetField(key, text))
+	})(node)
+	return cmp.Or(err, d.Fees.AddFee(version, fee))
 }
 
 func checkBinary(path string) error {

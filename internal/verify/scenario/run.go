@@ -191,7 +191,7 @@ func (r *rehearsal) runAudited(ctx context.Context) {
 	go func() {
 		defer close(auditEnd)
 		r.auditReport, r.auditErr = audit.Run(auditCtx, r.network, audit.Options{
-			ResultsFile: r.getResultsPath(), Follow: true, Stop: stopFollowing, ProbeRate: audit.DefaultProbeRate, StallsFromUnixMs: r.startedAt.UnixMilli(),
+			ResultsFile: r.getResultsPath(), Fees: r.Fees, Follow: true, Stop: stopFollowing, ProbeRate: audit.DefaultProbeRate, StallsFromUnixMs: r.startedAt.UnixMilli(),
 		})
 	}()
 	finishFollowing := r.followEvents()

@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/load/replay"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/verify/audit"
 )
 
 // selfPath, as the path of a release, means the running binary.
@@ -46,6 +47,8 @@ type Scenario struct {
 	// Requirements maps a release to the exercises without which the run fails.
 	Requirements     map[string][]exercise
 	SkipsConformance bool
+	// Fees tells the audit the ledgers of the rule versions that the timeline activates.
+	Fees audit.FeeTable
 }
 
 // hasExistingGenesis reports whether the accounts and the nodes' names are unknown until the network exists.

@@ -42,6 +42,9 @@ func (r *rehearsal) listSettings() map[string]string {
 		"conformance":        fmt.Sprint(!r.SkipsConformance), "require": encodeSetting(r.Requirements),
 	}
 	maps.Copy(settings, r.inputHashes)
+	if len(r.Fees) > 0 {
+		settings["rules"] = encodeSetting(r.Fees)
+	}
 	if len(r.Load.Schedule) > 0 {
 		settings["load.schedule"] = r.Load.Schedule.String()
 	}
