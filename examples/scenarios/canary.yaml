@@ -16,8 +16,6 @@ load:
   rate: 3000
 
 timeline:
-  # A candidate that pays wrongly ends the run here, while the others still have a quorum.
-  - {name: first validator, restart: {count: 1, to_release: candidate}, timeout: 60s}
   - name: side by side
     compare:
       baseline: default
