@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
@@ -77,7 +79,9 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 	if options.Release, err = chooseJoinRelease(ctx, network, options.Release, mostCommonRelease); err != nil {
 		return nil, err
 	}
-	if err := checkRunsBeside(ctx, network, options.Release); err != nil {
+	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	if err := checkRunsBeside(ctx, network, options.Release, descriptions, statuses); err != nil {
+		network.ReportHostFailures(failures)
 		return nil, err
 	}
 	if options.Release != mostCommonRelease {
@@ -86,7 +90,7 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 			return nil, err
 		}
 	}
-	locations, failures := surveyHosts(ctx, network, current, options.Release)
+	locations := listLocations(current, descriptions, failures, options.Release)
 	names, err := allocateNodes(ctx, network, options, current.Settings, statuses, locations, failures)
 	if err != nil {
 		return nil, err
@@ -136,7 +140,9 @@ func createReservedNodes(ctx context.Context, network *apply.Executor, names []s
 		return nil
 	}
 	err := network.RunExclusively(ctx, names, admit, func() error {
-		return cmp.Or(provisionNodes(ctx, network, names, locations, inputs), network.PublishSettings(ctx, counterHosts))
+		var group errgroup.Group
+		group.Go(func() error { return network.PublishSettings(ctx, counterHosts) })
+		return cmp.Or(provisionNodes(ctx, network, names, locations, inputs), group.Wait())
 	})
 	if err != nil {
 		return err

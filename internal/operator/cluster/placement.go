@@ -28,6 +28,11 @@ type location struct {
 // first time, and with the settings that another operator's directory has changed.
 func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.State, release string) ([]location, map[string]error) {
 	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	return listLocations(current, descriptions, failures, release), failures
+}
+
+// listLocations is surveyHosts for the result of observe.DescribeHosts. It adds to failures.
+func listLocations(current *spec.State, descriptions map[string]host.Description, failures map[string]error, release string) []location {
 	_, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {
 		description, answered := descriptions[address]
@@ -63,7 +68,7 @@ func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.Sta
 			locations = append(locations, location{record.Address, record.Site, descriptions[record.Address].MemoryBytes})
 		}
 	}
-	return locations, failures
+	return locations
 }
 
 // newPlacementError explains why no location is available.

@@ -100,11 +100,10 @@ func checkReleaseIsPresent(ctx context.Context, network *apply.Executor, release
 }
 
 // checkRunsBeside fails if new nodes with release could not talk to the running ones.
-func checkRunsBeside(ctx context.Context, network *apply.Executor, release string) error {
-	_, descriptions, nodes, err := network.SurveyReleases(ctx)
-	if err != nil {
-		return err
+func checkRunsBeside(ctx context.Context, network *apply.Executor, release string, descriptions map[string]host.Description, statuses []inventory.NodeStatus) error {
+	if _, err := network.BindReleases(ctx, descriptions, statuses); err != nil {
+		network.ReportProgress("record the hashes of the releases: %v", err)
 	}
 	common, _ := host.CheckRelease(descriptions, release)
-	return plan.CheckPeerProtocol(common, descriptions, nodes)
+	return plan.CheckPeerProtocol(common, descriptions, collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.State != inventory.Drained }))
 }
