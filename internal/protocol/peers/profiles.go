@@ -7,7 +7,9 @@ import (
 )
 
 // SetProfiles replaces the profiles of all validators. The next Refresh regroups the machines.
-func (v *View) SetProfiles(profiles step.Profiles) { v.step.Profiles, v.isStale = profiles, true }
+func (v *View) SetProfiles(profiles step.Profiles) {
+	v.step.Profiles, v.locations, v.isStale = profiles, nil, true
+}
 
 // GetProfile returns what the member in slot has published, or the zero Profile.
 func (v *View) GetProfile(slot roster.Slot) step.Profile { return v.step.Profiles[v.GetID(slot)] }

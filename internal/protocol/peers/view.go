@@ -35,6 +35,10 @@ type View struct {
 	table  liveness.Table
 	// A member is live, degraded or suspected.
 	live, degraded []bool
+	// suspicionsAdoptedAt is when those last changed.
+	suspicionsAdoptedAt time.Duration
+	// locations is indexed by slot, and nil until rebuildSites after a change of the roster or the profiles.
+	locations []location
 	// receipts has the highest vote sequence heard from each member. It exposes an old disk.
 	receipts map[chain.ValidatorID]message.Receipt
 	// selfSlot is valid if self is not nil.
@@ -88,7 +92,7 @@ func (v *View) AdoptRoster(isNewEpoch bool) (replaced []roster.Slot) {
 		}
 		v.table.ResetSlot(v.step.Now, slot)
 	}
-	v.roster, v.self, v.isStale = next, nil, true
+	v.roster, v.self, v.locations, v.isStale = next, nil, nil, true
 	if slot, found := next.FindSlot(v.step.Self.ID); found {
 		v.self, v.selfSlot = next.GetMember(slot), slot
 	}
@@ -171,13 +175,7 @@ func (v *View) UpdateLiveness(isFit bool) {
 	// Rounds follow the blocks, so a heartbeat may need an interval and a round trip, however many queries this node sends.
 	extraTimeout := max(v.GetBlockInterval()+v.GetUsualRoundTrip()-liveness.MinTimeout, 0)
 	v.table.Refresh(v.step.Now, v.closedQueryCount, v.lastClosedAt-extraTimeout)
-	avoidsDegraded := v.canAvoidDegraded()
-	for slot := range roster.Slot(len(v.live)) {
-		isDegraded := avoidsDegraded && v.table.IsLive(slot) && v.table.IsDegraded(slot)
-		if isLive := v.table.IsLive(slot) && !isDegraded; isLive != v.live[slot] || isDegraded != v.degraded[slot] {
-			v.live[slot], v.degraded[slot], v.isStale = isLive, isDegraded, true
-		}
-	}
+	v.adoptSuspicions()
 	v.expireDemotions()
 	v.expirePenalties()
 }
@@ -226,18 +224,39 @@ func (v *View) rebuildPopulation() {
 	}
 }
 
+// location is where a member runs. The node's own site has the number 0.
+type location struct {
+	siteNumber int
+	machine    step.MachineID
+}
+
+func (v *View) listLocations() []location {
+	locations, siteNames := make([]location, v.roster.SlotCount()), []string{v.step.Self.Site}
+	for slot := range roster.Slot(len(locations)) {
+		site := v.roster.GetMember(slot).Site
+		if !slices.Contains(siteNames, site) {
+			siteNames = append(siteNames, site)
+		}
+		locations[slot] = location{slices.Index(siteNames, site), v.GetProfile(slot).Machine}
+	}
+	return locations
+}
+
 func (v *View) rebuildSites() {
-	siteNames, sites := []string{v.step.Self.Site}, [][]relay.Member{nil}
+	if v.locations == nil {
+		v.locations = v.listLocations()
+	}
+	siteNumbers, sites, firstHeight := []int{0}, [][]relay.Member{make([]relay.Member, 0, len(v.topology.LocalSite))}, v.chain.GetRoot().Height+1
 	for slot := range roster.Slot(v.roster.SlotCount()) {
-		member := v.roster.GetMember(slot)
-		if member.Until <= v.chain.GetRoot().Height+1 {
+		if v.roster.GetMember(slot).Until <= firstHeight {
 			continue
 		}
-		index := slices.Index(siteNames, member.Site)
+		located := v.locations[slot]
+		index := slices.Index(siteNumbers, located.siteNumber)
 		if index < 0 {
-			index, siteNames, sites = len(sites), append(siteNames, member.Site), append(sites, nil)
+			index, siteNumbers, sites = len(sites), append(siteNumbers, located.siteNumber), append(sites, make([]relay.Member, 0, cap(sites[0])))
 		}
-		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: v.busy.contains(slot), Machine: uint64(v.GetProfile(slot).Machine)})
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: v.busy.contains(slot), Machine: uint64(located.machine)})
 	}
 	v.topology = relay.Topology{
 		Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:],

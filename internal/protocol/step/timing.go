@@ -23,6 +23,8 @@ type Timing struct {
 	MinPenalty, MinRacingPenalty, MaxPenalty time.Duration
 	// A node whose every round trip exceeds DegradedRoundTrip is degraded.
 	DegradedRoundTrip time.Duration
+	// A few changes of who is live wait up to RebuildTimePerSlot for each slot of the roster.
+	RebuildTimePerSlot time.Duration
 
 	// The failure detector, in packages peers and propose.
 
@@ -116,7 +118,7 @@ func DefaultTiming() Timing {
 		TimeoutMargin: 20 * time.Millisecond,
 		AckHalfLife:   2 * time.Second,
 		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
-		DegradedRoundTrip: 150 * time.Millisecond,
+		DegradedRoundTrip: 150 * time.Millisecond, RebuildTimePerSlot: 250 * time.Microsecond,
 
 		ProbeInterval: 100 * time.Millisecond, OfferLifetime: 300 * time.Millisecond,
 		MaxLateness:    200 * time.Millisecond,
