@@ -161,7 +161,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	s := &p.schedule
 	s.contests = p.chain.AppendContests(s.contests[:0])
 	if p.gates.IsImporting() {
-		p.startPlainRound(false, 0)
+		p.startPlainRound(readiness.MaxStepGap)
 		return
 	}
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
@@ -171,7 +171,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 		return // The next queries are theirs.
 	}
 	if p.gates.NeedsReports() && !p.gates.IsFarBehind() && p.peers.HasQuorum() {
-		p.startPlainRound(true, p.step.Timing.MinGossipInterval)
+		p.startPlainRound(p.step.Timing.MinGossipInterval)
 		return
 	}
 	tip, interval := p.chain.GetTip(), p.peers.GetBlockInterval()
@@ -180,15 +180,21 @@ func (p *Poller) StartRounds(hasWork bool) {
 	// In a stream of blocks, the first rounds do the work of plain ones.
 	isStreaming := !s.usesGossip && !p.step.AwaitDeadline(p.getStreamEnd())
 	p.startFollowUpRound(!s.usesGossip && p.getStreamEnd() != 0)
-	p.startPlainRound((hasWork || expectsBlock) && !isStreaming || p.gates.NeedsReports(), max(interval+p.step.Timing.LateBlockMargin, p.step.Timing.MinPlainRoundInterval))
+	switch {
+	case p.gates.NeedsReports():
+		interval = max(interval+p.step.Timing.LateBlockMargin, p.step.Timing.MinPlainRoundInterval)
+	case isStreaming:
+		interval += p.step.Timing.MaxTurnInterval
+	case hasWork || expectsBlock:
+		interval = min(max(interval+p.step.Timing.LateBlockMargin+p.getLoadDelay(), p.step.Timing.MinPlainRoundInterval), readiness.MaxStepGap)
+	default:
+		interval = readiness.MaxStepGap // This only keeps the heartbeats moving.
+	}
+	p.startPlainRound(interval)
 }
 
-// startPlainRound starts a uniform round that is not held, interval after the last one. Without work it
-// only keeps the heartbeats moving.
-func (p *Poller) startPlainRound(hasWork bool, interval time.Duration) {
-	if !hasWork {
-		interval = readiness.MaxStepGap
-	}
+// startPlainRound starts a uniform round that is not held, interval after the last one.
+func (p *Poller) startPlainRound(interval time.Duration) {
 	if p.step.AwaitDeadline(p.schedule.lastRoundAt+interval) && p.schedule.budget.await(p.getRoundSize()) {
 		p.sendUniformRound(&round{isRepresentative: true}, nil)
 		p.step.WakeAt(max(p.step.Now+interval, p.schedule.budget.getAffordableAt(p.getRoundSize())))

@@ -1,9 +1,12 @@
 package poll
 
 import (
+	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
 )
@@ -12,7 +15,8 @@ import (
 // one draw serves the heights since its last turn. A validator with a waiting client pools from the peers whose
 // turn it is. journal/early-and-staggered-rounds-proof.md has the rules that keep the error bound.
 const (
-	maxStride = 4
+	// The sampled test of a height ends within three strides, which one answer must cover.
+	minStride, maxStride = 2, message.MaxBranchHeights / 3
 	// A turn selects at least minTurnSize validators of a site, so that a pooling round finds enough of them.
 	minTurnSize = 20
 	// maxFollowUps rounds suffice for a suspicion. Peers that are late for longer are slow, and more queries would only add load.
@@ -21,12 +25,12 @@ const (
 
 // getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
 func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
-	stride := maxStride
-	if contest.ParentInterval*maxStride > p.step.Timing.MaxTurnInterval || p.isSmall() {
-		stride /= 2
+	stride := max(int(p.step.Timing.MaxTurnInterval/max(contest.ParentInterval, p.step.Timing.MaxTurnInterval/maxStride)), minStride)
+	if p.isSmall() {
+		stride = minStride
 	}
 	for stride > 1 && !p.schedule.countsInTree && (p.peers.GetSiteSize() < stride*minTurnSize || p.step.Parameters.Proposers > 1) {
-		stride /= 2
+		stride--
 	}
 	return peers.Turn{Height: contest.Height, Stride: uint64(stride)}
 }
@@ -63,7 +67,7 @@ func (p *Poller) startFirstRound(r *round, contests []*consensus.Contest) peers.
 	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), contests...))
 }
 
-// watchRound asks for a follow-up round once an answer to r is late.
+// watchRound asks for a follow-up round once an answer to r is late, unless its sender's load explains that.
 func (p *Poller) watchRound(r *round) {
 	if r.lateAt == 0 && r.awaited.Event == message.NoEvent {
 		r.lateAt = r.expectedAt
@@ -71,7 +75,10 @@ func (p *Poller) watchRound(r *round) {
 		r.lateAt = p.step.Now + p.peers.GetRoundTrip() + p.step.Timing.LateBlockMargin/2 + p.getLoadDelay()
 	}
 	if r.lateAt != 0 && p.step.AwaitDeadline(r.lateAt) {
-		r.isWatched, p.schedule.needsFollowUp = false, true
+		r.isWatched = false
+		p.schedule.needsFollowUp = p.schedule.needsFollowUp || slices.ContainsFunc(r.slots, func(slot roster.Slot) bool {
+			return !slices.Contains(r.answered, slot) && p.peers.GetLoad(slot) < liveness.HighLoad
+		})
 	}
 }
 

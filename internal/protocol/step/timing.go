@@ -62,7 +62,7 @@ type Timing struct {
 	LateBlockMargin, MaxHoldTime time.Duration
 	// MinGossipInterval is the least time between gossip rounds, and SuspectProbeInterval that between queries to suspects.
 	MinGossipInterval, SuspectProbeInterval time.Duration
-	// MaxTurnInterval is the time between a validator's first rounds above which it has a turn at every second height, instead of every fourth.
+	// MaxTurnInterval bounds the time between a validator's first rounds, while that leaves it a turn at every second height or less often.
 	MaxTurnInterval time.Duration
 	// FollowUpInterval is the least mean time between the rounds that late answers cause.
 	FollowUpInterval time.Duration
@@ -135,7 +135,7 @@ func DefaultTiming() Timing {
 		// Polls.
 		LateBlockMargin: 30 * time.Millisecond, MaxHoldTime: time.Second,
 		MinGossipInterval: 15 * time.Millisecond, SuspectProbeInterval: 250 * time.Millisecond,
-		MaxTurnInterval: 400 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond, FollowUpInterval: time.Second,
+		MaxTurnInterval: 450 * time.Millisecond, MinPlainRoundInterval: 130 * time.Millisecond, FollowUpInterval: time.Second,
 		MinBlockInterval: 50 * time.Millisecond, LoadedBlockInterval: 150 * time.Millisecond, MaxBlockInterval: 400 * time.Millisecond,
 		AggregationDelay: 10 * time.Millisecond,
 
