@@ -180,7 +180,9 @@ func (f *Fetcher) sendHop(p piece, hop relay.Hop, probesLeaf bool) {
 			return
 		}
 	}
-	f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, p)
+	if f.sendCopy(to, message.BlockPrefix{Assignment: hop.Assignment, Stamp: stamp}, p); hop.Assignment.HasRange() {
+		f.peers.NoteDelegate(hop.To)
+	}
 	deadline := f.step.Now + f.peers.GetAckTimeout(f.peers.IsLocal(to)) + f.estimateTransmissionTime(p.getTreeBytes())
 	extra, isDuplicated := f.findExtraRoot(p, hop)
 	if f.unacked = append(f.unacked, delegation{hop, p, stamp, f.step.Now, deadline, isDuplicated}); isDuplicated {

@@ -2,50 +2,73 @@ package peers
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/liveness"
+	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
-// maxBusyDivisor ends the avoidance once over a quarter of the members are busy. The few others could not relay for all.
-const maxBusyDivisor = 4
+// relayMemory is how long a machine counts as a delegate after this node last gave it a range. It outlasts an idle interval.
+const relayMemory = 2 * time.Second
+
+// busyState is what the relay's trees know of one member's load.
+type busyState struct {
+	fullUntil, highUntil time.Duration
+	isBusy, isLoaded     bool
+}
 
 // busyMembers are those that the relay's trees avoid.
 type busyMembers struct {
-	// Both are indexed by slot, and may be shorter than the roster.
-	fullUntil []time.Duration
-	isAvoided []bool
+	// states is indexed by slot, and may be shorter than the roster.
+	states []busyState
+	// delegateUntil has the machines to which this node has lately given a range.
+	delegateUntil map[step.MachineID]time.Duration
+	// hasChanged says that the topology predates states.
+	hasChanged bool
 	// isSaturated is the result of IsSaturated.
 	isSaturated bool
 }
 
-func (b *busyMembers) contains(slot roster.Slot) bool {
-	return int(slot) < len(b.isAvoided) && b.isAvoided[slot]
+func (b *busyMembers) getState(slot roster.Slot) busyState {
+	if int(slot) < len(b.states) {
+		return b.states[slot]
+	}
+	return busyState{}
 }
 
-// updateBusyMembers avoids a member for BusyTime after it last published liveness.FullLoad. Its load falls as soon
-// as it relays nothing, and each change of a tree costs handshakes.
+// NoteDelegate records that this node has given the member in slot a range of the relay.
+func (v *View) NoteDelegate(slot roster.Slot) {
+	v.busy.delegateUntil[v.GetMachine(slot)] = v.step.Now + relayMemory
+}
+
+// updateBusyMembers avoids a member for BusyTime after it last published liveness.HighLoad. One that relays already is
+// avoided only from liveness.FullLoad on, since that work is part of its load, and each change of a tree costs handshakes.
 func (v *View) updateBusyMembers() {
-	b, now, busyCount := &v.busy, v.step.Now, 0
-	b.fullUntil = append(b.fullUntil, make([]time.Duration, len(v.live)-len(b.fullUntil))...)
-	isAvoided := make([]bool, len(v.live))
-	for slot := range roster.Slot(len(v.live)) {
-		if v.live[slot] && v.GetLoad(slot) == liveness.FullLoad {
-			b.fullUntil[slot] = now + v.step.Timing.BusyTime
-		}
-		if isAvoided[slot] = now < b.fullUntil[slot]; isAvoided[slot] {
-			busyCount++
-		}
-	}
+	b, now := &v.busy, v.step.Now
+	b.states = append(b.states, make([]busyState, len(v.live)-len(b.states))...)
 	b.isSaturated = v.GetLoadShare(liveness.HighLoad) > minSaturatedShare
-	if busyCount == 0 || maxBusyDivisor*busyCount > len(v.population) {
-		isAvoided = nil
+	maps.DeleteFunc(b.delegateUntil, func(_ step.MachineID, until time.Duration) bool { return until <= now })
+	relays := slices.Collect(maps.Keys(b.delegateUntil))
+	if v.GetLoadShare(liveness.HighLoad) > 0 {
+		for _, slot := range v.topology.ListChunkRoots() {
+			relays = append(relays, v.GetMachine(slot))
+		}
 	}
-	if !slices.Equal(isAvoided, b.isAvoided) {
-		b.isAvoided, v.isStale = isAvoided, true
+	for slot := range roster.Slot(len(v.live)) {
+		state := &b.states[slot]
+		if load := v.GetLoad(slot); v.live[slot] && load == liveness.FullLoad {
+			state.fullUntil = now + v.step.Timing.BusyTime
+		} else if v.live[slot] && load == liveness.HighLoad && !slices.Contains(relays, v.GetMachine(slot)) {
+			state.highUntil = now + v.step.Timing.BusyTime
+		}
+		if isBusy, isLoaded := now < state.fullUntil, now < state.highUntil; isBusy != state.isBusy || isLoaded != state.isLoaded {
+			state.isBusy, state.isLoaded, b.hasChanged = isBusy, isLoaded, true
+		}
 	}
 }
 
@@ -76,7 +99,12 @@ func (v *View) openChunkStreams() {
 		return
 	}
 	v.streamsRefreshedAt = v.step.Now
-	for _, slot := range slices.Concat(v.topology.ListRootPeers(), v.topology.ListChunkPeers()) {
+	slots := v.topology.ListRootPeers()
+	// While chunks flow, the streams in use are open, and a delegate cannot predict the choices of its root.
+	if tip := v.chain.GetTip(); tip.Block == nil || message.CountChunks(len(tip.Block.Bytes())) < relay.TreeCount {
+		slots = append(slots, v.topology.ListChunkPeers()...)
+	}
+	for _, slot := range slots {
 		v.step.Output.Messages = append(v.step.Output.Messages, step.Message{To: v.GetID(slot)})
 	}
 }

@@ -13,14 +13,14 @@ import (
 	"rowena.example/snownet/internal/protocol/relay"
 )
 
-func TestFullMachineIsNoRootForAWhileUnlessManyAreFull(t *testing.T) {
+func TestFullMachineIsNoRootForAWhileAndARootKeepsItsRoleAtHighLoad(t *testing.T) {
 	const rosterSize = 90
 	v, beat := parttest.NewWithID(t, rosterSize, 1), uint16(0)
-	isRoot := func(fullCount int) bool {
+	isRoot := func(fullCount int, otherLoad liveness.Load) bool {
 		segment := []byte{0, 0}
 		beat += liveness.BeatIncrement
 		for slot := range rosterSize {
-			load := liveness.HighLoad
+			load := otherLoad
 			if slot < fullCount {
 				load = liveness.FullLoad
 			}
@@ -31,9 +31,9 @@ func TestFullMachineIsNoRootForAWhileUnlessManyAreFull(t *testing.T) {
 		v.Peers.Refresh()
 		return v.Peers.GetTopology().IsOnRootMachine(1)
 	}
-	require.Equal(t, []bool{true, false, false}, []bool{isRoot(0), isRoot(2), isRoot(0)})
+	require.Equal(t, []bool{true, false, false}, []bool{isRoot(0, liveness.HighLoad), isRoot(2, liveness.HighLoad), isRoot(0, liveness.LowLoad)})
 	v.Now += v.Timing.BusyTime
-	require.Equal(t, []bool{true, true}, []bool{isRoot(0), isRoot(rosterSize / 3)})
+	require.Equal(t, []bool{true, false}, []bool{isRoot(0, liveness.LowLoad), isRoot(rosterSize/2, liveness.LowLoad)})
 }
 
 func TestCollectorsAndTheProposerGetNoRange(t *testing.T) {

@@ -69,7 +69,7 @@ type View struct {
 // New returns a View without a roster. Call AdoptRoster before anything else.
 func New(context *step.Context, blocks *consensus.Chain) *View {
 	return &View{
-		step: context, chain: blocks, Delays: newDelays(context),
+		step: context, chain: blocks, Delays: newDelays(context), busy: busyMembers{delegateUntil: map[step.MachineID]time.Duration{}},
 		receipts: map[chain.ValidatorID]message.Receipt{}, demotions: map[chain.ValidatorID]Demotion{},
 	}
 }
@@ -186,6 +186,8 @@ func (v *View) Refresh() {
 		v.isStale, v.roles.isStale = false, true
 		v.rebuildPopulation()
 		v.rebuildSites()
+	} else if v.busy.hasChanged {
+		v.rebuildSites()
 	}
 	v.refreshRoles()
 }
@@ -243,7 +245,7 @@ func (v *View) listLocations() []location {
 }
 
 func (v *View) rebuildSites() {
-	if v.locations == nil {
+	if v.busy.hasChanged = false; v.locations == nil {
 		v.locations = v.listLocations()
 	}
 	siteNumbers, sites, firstHeight := []int{0}, [][]relay.Member{make([]relay.Member, 0, len(v.topology.LocalSite))}, v.chain.GetRoot().Height+1
@@ -251,12 +253,12 @@ func (v *View) rebuildSites() {
 		if v.roster.GetMember(slot).Until <= firstHeight {
 			continue
 		}
-		located := v.locations[slot]
+		located, state := v.locations[slot], v.busy.getState(slot)
 		index := slices.Index(siteNumbers, located.siteNumber)
 		if index < 0 {
 			index, siteNumbers, sites = len(sites), append(siteNumbers, located.siteNumber), append(sites, make([]relay.Member, 0, cap(sites[0])))
 		}
-		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: v.busy.contains(slot), Machine: uint64(located.machine)})
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: state.isBusy, IsLoaded: state.isLoaded, Machine: uint64(located.machine)})
 	}
 	v.topology = relay.Topology{
 		Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:],

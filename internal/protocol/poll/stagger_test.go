@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	streamRosterSize, streamStride = 600, 4
+	streamRosterSize, streamStride = 600, 5
 	streamInterval                 = 50 * time.Millisecond
 )
 

@@ -4,8 +4,8 @@
 // passes it to the others there. A small block travels whole, in tree 0. A large one travels as chunks, which
 // take turns in TreeCount trees with different interior machines.
 //
-// The proposer hands each piece to the tree's two roots in its own site. Each passes it to one root of every
-// other site, over connections that stay warm when the proposer changes. Within a site, a node that is given
+// The proposer hands a chunk to the tree's root in its own site, and a whole block to two. Each passes it to one root of
+// every other site, over connections that stay warm when the proposer changes. Within a site, a node that is given
 // a range of machines splits it into parts, and delegates each to one of its machines. Ranges travel with the
 // piece, so nodes need not agree on who is live. A sender reassigns the range of a delegate that does not
 // acknowledge, and a node that the plan misses fetches what it lacks.
@@ -25,9 +25,14 @@ const (
 	// BlockFanout and ChunkFanout bound the machines to which a node sends a piece within its site. A sender's
 	// copies go out one after another. Chunks reach 182 machines in two hops, and whole blocks 399 in three.
 	BlockFanout, ChunkFanout = 7, 13
-	// rootCount is the number of independent copies that enter each site.
+	// rootCount is the number of independent copies of a whole block that enter each site.
 	rootCount = 2
+	// Busy machines replace a failed one only in a range that has fewer than minReplacementCount others.
+	minReplacementCount = 4
 )
+
+// The machine with the lowest sum of these costs becomes a delegate. Each tree has its own quarter of a part, or all would choose the same one.
+const loadedCost, otherTreeCost, secondRoleCost, busyCost = 1, 2, 3, 6
 
 // Route selects the tree for one piece.
 type Route struct {
@@ -45,13 +50,13 @@ func (r Route) getMaxFanout() int {
 	return BlockFanout
 }
 
-// listRoots returns the roots of route in s. Where a root sends to every machine itself, a second one would double
-// the bytes that each receives, so chunks have only one.
+// listRoots returns the roots of route in s. Chunks have only one, since two that disagree on who is busy would
+// choose different delegates, and so double the bytes just when they are scarce.
 func (r Route) listRoots(s *site) []*machine {
 	roots := s.roots[r.Tree][:]
 	if roots[0] == nil {
 		return nil
-	} else if roots[1] == nil || r.IsChunk && s.isSmall() {
+	} else if roots[1] == nil || r.IsChunk {
 		return roots[:1]
 	}
 	return roots
@@ -154,12 +159,16 @@ func (t *Topology) splitRange(route Route, assignment Assignment) [][]*machine {
 func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
 	needsPiece := func(m *machine) bool { return m.isLive() && !m.holdsSlot(t.Self) && !m.holdsSlot(route.Origin) }
 	roots := route.listRoots(t.getSites()[0])
-	delegate := findBest(part, route.Tree*len(part)/TreeCount, func(m *machine) (cost int, isAllowed bool) {
-		if route.IsChunk {
-			cost = min(m.rootCount, 1)
+	start, end := route.Tree*len(part)/TreeCount, (route.Tree+1)*len(part)/TreeCount
+	delegate := findBest(part, start, func(m *machine) (cost int, isAllowed bool) {
+		if cost = m.getLoadCost(); route.IsChunk && m.rootCount > 0 {
+			cost += secondRoleCost
 		}
-		if m.isBusy || t.HasHeavyRole != nil && slices.ContainsFunc(m.liveSlots, t.HasHeavyRole) {
-			cost += 2
+		if route.IsChunk && !slices.Contains(part[start:end], m) {
+			cost += otherTreeCost
+		}
+		if t.HasHeavyRole != nil && slices.ContainsFunc(m.liveSlots, t.HasHeavyRole) {
+			cost += secondRoleCost
 		}
 		return cost, needsPiece(m) && !slices.Contains(roots, m)
 	})
@@ -203,6 +212,9 @@ func (t *Topology) Reassign(route Route, failed Hop) (replacement Hop, found boo
 	candidates := slices.DeleteFunc(slices.Clone(s.listRange(failed.Assignment)), func(m *machine) bool {
 		return !m.isLive() || slices.Contains(roots, m) || m.holdsSlot(route.Origin)
 	})
+	if idle := slices.DeleteFunc(slices.Clone(candidates), func(m *machine) bool { return m.isBusy }); len(idle) >= minReplacementCount {
+		candidates = idle
+	}
 	if failed.isReversed {
 		slices.Reverse(candidates)
 	}

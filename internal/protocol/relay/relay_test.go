@@ -112,6 +112,31 @@ func TestBusyMachinesRelayForNoOther(t *testing.T) {
 	}
 }
 
+func TestMachinesWithSpareCPURelayEvenIfMostHaveNone(t *testing.T) {
+	network := newTestNetwork(1980, 3, 4, func(slot roster.Slot) (bool, bool) { return true, slot%495/3%3 == 0 })
+	for _, site := range network {
+		for index := range site {
+			site[index].IsLoaded = index%165%3 == 1
+		}
+	}
+	sentCounts := map[uint64]int{}
+	for tree := range TreeCount {
+		for machine, count := range network.spreadPiece(Route{tree, true, 7}).sentCounts {
+			sentCounts[machine] += count
+		}
+	}
+	loadedCount := 0
+	for machine, count := range sentCounts {
+		member := network.getMember(roster.Slot(machine - 1))
+		require.False(t, member.IsBusy, "machine %d sends", machine)
+		require.LessOrEqual(t, count, 2*ChunkFanout, "machine %d", machine)
+		if member.IsLoaded {
+			loadedCount++
+		}
+	}
+	require.Less(t, loadedCount, len(sentCounts)/5)
+}
+
 func TestEachNodeKnowsTheStreamsThatChunksWillUse(t *testing.T) {
 	for _, nodeCount := range []int{24, 600, 2700} {
 		network := newTestNetwork(nodeCount, 3, 4, func(roster.Slot) (bool, bool) { return true, false })

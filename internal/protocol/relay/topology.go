@@ -12,8 +12,8 @@ type Member struct {
 	Live bool
 	// IsDegraded says that the member is not Live, but receives blocks. It relays them only if there is no alternative.
 	IsDegraded bool
-	// IsBusy says that its machine should relay for no other, if there is an alternative.
-	IsBusy bool
+	// IsBusy says that its machine should relay for no other, if there is an alternative. IsLoaded is a weaker form of that.
+	IsBusy, IsLoaded bool
 	// Machine is equal for the members of one machine, or 0 for one that is alone.
 	Machine uint64
 }
@@ -38,18 +38,27 @@ type Topology struct {
 type machine struct {
 	// slots is in rising order. The first orders the machines, and stands for this one in a range.
 	slots, liveSlots []roster.Slot
-	isBusy           bool
+	isBusy, isLoaded bool
 	// rootCount is the number of trees of which it is a root.
 	rootCount int
 }
 
 func (m *machine) isLive() bool { return len(m.liveSlots) > 0 }
 
+func (m *machine) getLoadCost() int {
+	if m.isBusy {
+		return busyCost
+	} else if m.isLoaded {
+		return loadedCost
+	}
+	return 0
+}
+
 func (m *machine) holdsSlot(slot roster.Slot) bool { return slices.Contains(m.slots, slot) }
 
 type site struct {
 	machines []*machine
-	// roots has nil where the site has too few live machines.
+	// roots has nil where the site has too few live machines. Only tree 0 has a second root.
 	roots [TreeCount][rootCount]*machine
 }
 
@@ -64,7 +73,7 @@ func (t *Topology) getSites() []*site {
 }
 
 func newSite(members []Member) *site {
-	s, byID := &site{}, map[uint64]*machine{}
+	s, byID := &site{}, make(map[uint64]*machine, len(members)/4)
 	for _, member := range members {
 		host := byID[member.Machine]
 		if host == nil || member.Machine == 0 {
@@ -73,6 +82,7 @@ func newSite(members []Member) *site {
 		}
 		if host.slots = append(host.slots, member.Slot); member.Live {
 			host.liveSlots, host.isBusy = append(host.liveSlots, member.Slot), host.isBusy || member.IsBusy
+			host.isLoaded = host.isLoaded || member.IsLoaded
 		}
 	}
 	for _, member := range members {
@@ -84,14 +94,11 @@ func newSite(members []Member) *site {
 	}
 	// The roots are spread evenly, and those of one tree are half of the site apart, since consecutive
 	// machines often fail together. A change of one machine moves few of them.
-	for ordinal := range rootCount {
-		for tree := range TreeCount {
+	for ordinal, treeCount := range [rootCount]int{TreeCount, 1} {
+		for tree := range treeCount {
 			start := (ordinal*TreeCount + tree) * len(s.machines) / (rootCount * TreeCount)
 			root := findBest(s.machines, start, func(m *machine) (cost int, isAllowed bool) {
-				if m.isBusy {
-					cost = rootCount * TreeCount
-				}
-				return cost + m.rootCount, m != s.roots[tree][0]
+				return m.getLoadCost() + otherTreeCost*m.rootCount, m != s.roots[tree][0]
 			})
 			if s.roots[tree][ordinal] = root; root != nil {
 				root.rootCount++
@@ -113,9 +120,9 @@ func findBest(machines []*machine, start int, getCost func(*machine) (cost int, 
 	return best
 }
 
-// findNext returns the first live machine after previous that is neither it nor excluded, or nil.
+// findNext returns the first of the least loaded live machines after previous that are neither it nor excluded, or nil.
 func (s *site) findNext(previous, excluded *machine) *machine {
-	return findBest(s.machines, slices.Index(s.machines, previous), func(m *machine) (int, bool) { return 0, m != previous && m != excluded })
+	return findBest(s.machines, slices.Index(s.machines, previous), func(m *machine) (int, bool) { return m.getLoadCost(), m != previous && m != excluded })
 }
 
 // listRange returns the machines that assignment covers.
@@ -182,6 +189,18 @@ func (t *Topology) ListLocalRoots() (slots []roster.Slot) {
 	for _, m := range local.machines {
 		if m.rootCount > 0 && !local.isSmall() {
 			slots = append(slots, m.slots[0])
+		}
+	}
+	return slots
+}
+
+// ListChunkRoots returns a member of each machine, in any site, that is a root for chunks.
+func (t *Topology) ListChunkRoots() (slots []roster.Slot) {
+	for _, s := range t.getSites() {
+		for _, roots := range s.roots {
+			if roots[0] != nil {
+				slots = append(slots, roots[0].slots[0])
+			}
 		}
 	}
 	return slots

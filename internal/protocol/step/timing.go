@@ -83,7 +83,7 @@ type Timing struct {
 	// A node that has caught up is suspected, and so gets no relayed blocks, for up to CatchUpMemory more. After a long
 	// pause it paces its fetches for PacingTime.
 	CatchUpMemory, PacingTime time.Duration
-	// BusyTime is how long the trees avoid a machine after it last had no spare CPU.
+	// BusyTime is how long the trees avoid a machine after it last had little spare CPU.
 	BusyTime time.Duration
 	// StreamRefreshInterval is the time between the empty messages that keep the streams of idle trees open.
 	StreamRefreshInterval time.Duration
