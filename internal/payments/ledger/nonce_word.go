@@ -99,6 +99,9 @@ func (o *Overlay) getUnusableBits(word nonceWord) (unusable uint64) {
 	for layer := o; layer != nil; layer = layer.parent {
 		if position, isFound := layer.indexes.find(uint32(word.account)); isFound {
 			change := &layer.changes[position]
+			if word.first >= change.nextNonce {
+				return unusable // The layers below have no greater nonce.
+			}
 			if unusable |= word.getRunBits(change.runStart, change.nextNonce); change.gapCount != unknownGapCount {
 				if changed, _ := layer.findWord(word); changed != nil {
 					return unusable | changed.unusable

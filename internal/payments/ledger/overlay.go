@@ -44,6 +44,7 @@ type overlayBuffers struct {
 	wordPositions positionTable
 	// positions has those of each transfer's sender and receiver, for the last call of Prefetch.
 	positions [][2]uint32
+	unloaded  []unloadedAccount
 	effects   []byte
 	// thirdOffsets has the offset in effects of each change to another account than a transfer's own.
 	thirdOffsets []uint32
@@ -231,29 +232,39 @@ func (o *Overlay) Prefetch(transfers []chain.Transfer) {
 	}
 	o.changes = changes[:o.indexes.count]
 	added, base := changes[loadedCount:o.indexes.count], o.getBase()
+	o.unloaded = slices.Grow(o.unloaded[:0], len(added))
 	for i := range added {
-		added[i].account = base.getAccount(added[i].index)
+		o.unloaded = append(o.unloaded, unloadedAccount{added[i].index, uint32(i)})
 	}
-	if o.flattened == nil {
-		o.parent.overwriteAccounts(added)
+	for layer := o; layer.flattened == nil && layer.parent != nil; layer = layer.parent {
+		o.unloaded = layer.parent.loadChanged(added, o.unloaded)
+	}
+	for _, target := range o.unloaded {
+		added[target.position].account = base.getAccount(target.index)
 	}
 	for i := range added {
 		added[i].runStart, added[i].gapCount = added[i].nextNonce, unknownGapCount
 	}
 }
 
-// overwriteAccounts gives targets the values that they have in o, which may be nil, or in its ancestors.
-func (o *Overlay) overwriteAccounts(targets []changedAccount) {
-	if o == nil {
-		return
-	} else if o.flattened == nil {
-		o.parent.overwriteAccounts(targets)
+type unloadedAccount struct{ index, position uint32 }
+
+// loadChanged gives targets the values of those unloaded accounts that o itself has, and returns the others.
+func (o *Overlay) loadChanged(targets []changedAccount, unloaded []unloadedAccount) []unloadedAccount {
+	if o.indexes.count == 0 {
+		return unloaded
 	}
-	for i := 0; i < len(targets) && o.indexes.count > 0; i++ {
-		if position, found := o.indexes.find(targets[i].index); found {
-			targets[i].account = o.changes[position].account
+	remaining := unloaded[:0]
+	for _, target := range unloaded {
+		if o.indexes.mayContain(target.index) {
+			if position, found := o.indexes.find(target.index); found {
+				targets[target.position].account = o.changes[position].account
+				continue
+			}
 		}
+		remaining = append(remaining, target)
 	}
+	return remaining
 }
 
 // ApplyAll executes transfers in order and returns their outcomes.

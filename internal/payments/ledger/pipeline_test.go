@@ -32,9 +32,9 @@ func buildReorderedBlocks(accountCount, blockSize, blockCount, lateBlockCount in
 	return slices.Collect(slices.Chunk(transfers, blockSize))
 }
 
-// BenchmarkPipeline executes each block on two uncommitted ancestors, in four ledgers that share the processor's caches.
+// BenchmarkPipeline executes each block on eight uncommitted ancestors, in four ledgers that share the processor's caches.
 func BenchmarkPipeline(b *testing.B) {
-	const blockSize, blockCount, ledgerCount, ancestorCount = 3000, 300, 4, 2
+	const blockSize, blockCount, ledgerCount, ancestorCount = 4500, 150, 4, 8
 	for _, accountCount := range []int{1_000_000, 30_000_000} {
 		for _, pattern := range []struct {
 			name           string

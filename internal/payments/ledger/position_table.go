@@ -9,19 +9,37 @@ import (
 // hashMultiplier is random, so that clients cannot choose accounts that collide. No result depends on it.
 var hashMultiplier = rand.Uint64() | 1
 
+const slotsPerFilterWord = 32
+
 // positionTable maps account indexes to positions, by linear probing. It is at most half full.
 // Its zero value is empty.
 type positionTable struct {
 	// slots hold index<<32 | position+1, or 0. Their number is a power of two.
 	slots []uint64
-	count int
+	// filter has two bits for each slot, and that of each index is set. An ancestor's slots have left the processor's
+	// caches, and most searches there fail, which this decides from a 32nd of the memory.
+	filter []uint64
+	count  int
 }
 
 // reset empties t, and reserves room for capacity indexes.
 func (t *positionTable) reset(capacity int) {
-	slotCount := 2 << bits.Len(uint(capacity))
+	slotCount := max(2<<bits.Len(uint(capacity)), slotsPerFilterWord)
 	t.slots, t.count = slices.Grow(t.slots[:0], slotCount)[:slotCount], 0
+	t.filter = slices.Grow(t.filter[:0], slotCount/slotsPerFilterWord)[:slotCount/slotsPerFilterWord]
 	clear(t.slots)
+	clear(t.filter)
+}
+
+func (t *positionTable) locateFilterBit(index uint32) (word *uint64, bit uint64) {
+	position := uint64(index) * hashMultiplier >> bits.LeadingZeros64(uint64(2*len(t.slots)-1))
+	return &t.filter[position/64], 1 << (position % 64)
+}
+
+// mayContain needs a table that is not empty.
+func (t *positionTable) mayContain(index uint32) bool {
+	word, bit := t.locateFilterBit(index)
+	return *word&bit != 0
 }
 
 func (t *positionTable) findSlot(index uint32) *uint64 {
@@ -34,7 +52,7 @@ func (t *positionTable) findSlot(index uint32) *uint64 {
 }
 
 func (t *positionTable) find(index uint32) (position uint32, found bool) {
-	if t.count == 0 {
+	if t.count == 0 || !t.mayContain(index) {
 		return 0, false
 	}
 	entry := *t.findSlot(index)
@@ -49,17 +67,20 @@ func (t *positionTable) findOrAdd(index uint32) (position uint32) {
 	entry := t.findSlot(index)
 	if *entry == 0 {
 		t.count++
-		*entry = uint64(index)<<32 | uint64(t.count)
+		word, bit := t.locateFilterBit(index)
+		*entry, *word = uint64(index)<<32|uint64(t.count), *word|bit
 	}
 	return uint32(*entry) - 1
 }
 
 func (t *positionTable) grow() {
-	previous := t.slots
-	t.slots = make([]uint64, max(2*len(previous), 8))
-	for _, entry := range previous {
-		if entry != 0 {
-			*t.findSlot(uint32(entry >> 32)) = entry
+	grown := positionTable{}
+	grown.reset(t.count)
+	for _, entry := range t.slots {
+		if index := uint32(entry >> 32); entry != 0 {
+			word, bit := grown.locateFilterBit(index)
+			*grown.findSlot(index), *word = entry, *word|bit
 		}
 	}
+	t.slots, t.filter = grown.slots, grown.filter
 }
