@@ -14,8 +14,9 @@ const (
 	urgentAge       = promisedLatency / 2
 	// One send in backlogShareDivisor is reserved for the backlog, so that no transfer starves.
 	backlogShareDivisor = 8
-	// sendsPerPair is the most transfers that share two nodes. The pair also changes at each check.
-	sendsPerPair = 128
+	// sendsPerPair is the most transfers that share two nodes. The pair also changes at each check. Each node that
+	// has a transfer in a block sends 20 more queries for it, so resends too share a node, up to resendsPerNode.
+	sendsPerPair, resendsPerNode = 512, 128
 	// maxFailedTurns bounds one step's searches of all streams for room for the backlog.
 	maxFailedTurns = 8
 )
@@ -49,6 +50,9 @@ func (r *rotation) takeNext(matches func(*stream) bool) *stream {
 	return nil
 }
 
+// rewind makes takeNext begin with its last result.
+func (r *rotation) rewind() { r.cursor += max(len(r.streams)-1, 0) }
+
 type dispatchState struct {
 	// ranked has the streams of each rank as of the last check. responsive has those just heard
 	// from, which cannot have stopped together with a silent one, and productive the working ones
@@ -56,8 +60,10 @@ type dispatchState struct {
 	ranked                 [rankUnusable]rotation
 	responsive, productive rotation
 	sendCount              int
-	pair                   [2]*stream
-	lastChoice             *stream
+	// resendCount counts the resends since the last check.
+	resendCount int
+	pair        [2]*stream
+	lastChoice  *stream
 	// failedTurnCount is the number of the backlog's queues in a row that have found no room in this step.
 	failedTurnCount int
 	congestionState
@@ -81,7 +87,7 @@ func (p *Pool) getRank(s *stream, now time.Duration) rank {
 func (p *Pool) rankStreams(now time.Duration) {
 	recentInterval := p.options.SilenceTimeout - heartbeatInterval
 	p.responsive.streams, p.productive.streams = p.responsive.streams[:0], p.productive.streams[:0]
-	p.pair = [2]*stream{}
+	p.pair, p.resendCount = [2]*stream{}, 0
 	p.updateNodeShares()
 	for index := range p.ranked {
 		p.ranked[index].streams = p.ranked[index].streams[:0]

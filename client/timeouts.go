@@ -219,6 +219,7 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 		return false
 	}
 	entry.timeoutCount++
+	p.resendCount++
 	p.sendSubmission(target, entry, now)
 	return true
 }
@@ -235,6 +236,9 @@ func (p *Pool) findOtherStream(entry *submission, excluded *stream, worstRank ra
 	}
 	if p.getRank(excluded, now) == rankUnusable {
 		worstRank = max(worstRank, p.getFallbackRank())
+	}
+	if p.resendCount%resendsPerNode != 0 {
+		proven.rewind()
 	}
 	for streamRank := range worstRank + 1 {
 		if found := proven.takeNext(func(s *stream) bool {

@@ -61,8 +61,13 @@ var verdictBugs = []plantedBug{
 	},
 	{
 		"ignoring --verify all", "protocol/verification/verifier.go",
-		" && context.Parameters.Verify == chain.VerifyBudgeted", "",
+		"context.Parameters.Verify == chain.VerifyBudgeted", "context.Parameters.Verify != chain.Verification(\"\")",
 		"protocol/verification", "TestVerifyAllUsesNoVerdicts", "FAIL",
+	},
+	{
+		"logging no rejection under --verify all", "protocol/verification/verifier.go",
+		"if authority != nil {", "if v.build = authority.Key.GetBuild(); context.Parameters.Verify != chain.VerifyAll {",
+		"protocol/verification", "TestVerifyAllAnswersRequestsAndLogsItsRejections", "FAIL",
 	},
 	{
 		"taking a verdict from another validator than its author", "protocol/verification/gather.go",

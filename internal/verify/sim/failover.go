@@ -12,7 +12,7 @@ import (
 
 const (
 	clientCheckInterval = 50 * time.Millisecond
-	sendsPerPair        = 128
+	sendsPerPair        = 512
 	// silenceTimeout is how long a paused node can pass for a running one.
 	silenceTimeout = 250 * time.Millisecond
 	// A transfer's timeout is twice the median of the last latencySampleCount latencies, within these bounds.
@@ -89,10 +89,13 @@ func (n *node) seemsServing() bool { return n.isHeard() && n.status.Health == en
 // that is neither suspended nor busy, or else any. A node that does not serve gets only a new transfer.
 func (c *Cluster) drawEntryNode(r *request) (best *node) {
 	const maxDraws = 16
+	var shared **node // The pair replaces a node that takes no transfer.
 	for drawIndex := range maxDraws {
 		n := c.nodes[c.random.IntN(len(c.nodes))]
-		if c.clients.sharesPairs && drawIndex == 0 && r.sentAt == c.now {
-			n = c.clients.pools[n.site].takeNext(n, c.now)
+		if pair := &c.clients.pools[n.site]; c.clients.sharesPairs && drawIndex == 0 {
+			n, shared = pair.takeNext(n, c.now), &pair.nodes[pair.sendCount%2]
+		} else if shared != nil && *shared != r.holder {
+			*shared = n
 		}
 		switch {
 		case n == r.holder || !n.isHeard() || !n.endpoint.hasRoom(c.now, c.now-r.sentAt >= urgentAge):
