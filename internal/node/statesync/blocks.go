@@ -21,6 +21,9 @@ const (
 	parallelBatches      = 8
 )
 
+// maxEarlyHeaders are about 29 KB, which arrive almost as soon as a single one.
+const maxEarlyHeaders = 128
+
 // batchStartInterval orders the first downloads, so that the lowest batches get the open streams and the others dial.
 const batchStartInterval = 2 * time.Millisecond
 
@@ -28,29 +31,41 @@ const batchStartInterval = 2 * time.Millisecond
 // batch can be checked, and imported, before the later ones have arrived.
 func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, head Head, target uint64) error {
 	s.progress.beginPhase(time.Now(), PhaseBlocks, 0)
-	// Like the survey, this waits for every peer only after a failure: the quorum may need this node in place of a silent one.
-	anchor, err := s.client.compareHeaders(ctx, peers, target, s.hasFailed)
+	headers, err := s.fetchConfirmedHeaders(ctx, peers, head.Height+1, target)
 	if err != nil {
 		return err
-	}
-	holders, rotation := peers.orderSources(peers.listHolders(head.Height+1, target), rand.Int())
-	var headers []linkedHeader
-	err = downloadFromAny(ctx, s.client, holders, rotation, func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
-		return s.client.fetchHeaders(ctx, peer, head.Height+1, target)
-	}, func(_ chain.ValidatorID, reply []linkedHeader) error {
-		if reply[len(reply)-1].id != anchor.id {
-			return fmt.Errorf("headers do not link to the confirmed block %s", anchor.id)
-		}
-		headers = reply
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("fetch headers %d to %d: %w", head.Height+1, target, err)
 	}
 	if parent := headers[0].Parent; parent != head.BlockID {
 		return fmt.Errorf("%w: at height %d, peers have block %s and this node has %s", ErrForked, head.Height, parent, head.BlockID)
 	}
 	return s.importBatches(ctx, replica, peers, splitBatches(headers))
+}
+
+// fetchConfirmedHeaders returns the headers from first to last, of which peers have confirmed the last. One of them
+// sends a short range as its confirmation, which saves a round trip.
+func (s *Syncer) fetchConfirmedHeaders(ctx context.Context, peers survey, first, last uint64) (headers []linkedHeader, err error) {
+	holders, rotation := peers.orderSources(peers.listHolders(first, last), rand.Int())
+	firstHeights := map[chain.ValidatorID]uint64{}
+	if last-first < maxEarlyHeaders && !s.hasFailed {
+		firstHeights[holders[rotation%len(holders)]] = first
+	}
+	// Like the survey, this waits for every peer only after a failure: the quorum may need this node in place of a silent one.
+	if headers, err = s.client.compareHeaders(ctx, peers, last, firstHeights, s.hasFailed); err != nil || headers[0].Height == first {
+		return headers, err
+	}
+	anchorID := headers[0].id
+	err = downloadFromAny(ctx, s.client, holders, rotation, func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
+		return s.client.fetchHeaders(ctx, peer, first, last)
+	}, func(_ chain.ValidatorID, reply []linkedHeader) error {
+		if headers = reply; reply[len(reply)-1].id != anchorID {
+			return fmt.Errorf("headers do not link to the confirmed block %s", anchorID)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetch headers %d to %d: %w", first, last, err)
+	}
+	return headers, nil
 }
 
 // splitBatches takes a header's UndecidedTransfers as the bound on its block's size, which no header states.

@@ -55,7 +55,7 @@ func (p *testPeer) emulateStreams(roundTrip time.Duration) {
 }
 
 func TestDistantSiteAcceptsBlocksWithinThreeSecondsOfAHeal(t *testing.T) {
-	const resumeTimeout, maxRoundTrip, maxRoundTripCount = 3 * time.Second, 300 * time.Millisecond, 10
+	const resumeTimeout, maxRoundTrip, maxRoundTripCount = 3 * time.Second, 350 * time.Millisecond, 9
 	for _, roundTrip := range []time.Duration{maxRoundTrip, 400 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {

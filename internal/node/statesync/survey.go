@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -207,22 +208,28 @@ func (c *Client) fetchHeaders(ctx context.Context, peer chain.ValidatorID, first
 // confirmHeader asks every surveyed peer that holds height for its header there, and returns that
 // header if all replies are equal.
 func (c *Client) confirmHeader(ctx context.Context, s survey, height uint64) (linkedHeader, error) {
-	return c.compareHeaders(ctx, s, height, true)
+	headers, err := c.compareHeaders(ctx, s, height, nil, true)
+	if err != nil {
+		return linkedHeader{}, err
+	}
+	return headers[0], nil
 }
 
-// compareHeaders is confirmHeader. Unless waitsForAll, it ends stragglerTimeout after the first reply.
-func (c *Client) compareHeaders(ctx context.Context, s survey, height uint64, waitsForAll bool) (confirmed linkedHeader, err error) {
+// compareHeaders is confirmHeader, but asks the peers in firstHeights for the headers from there on, and returns the
+// longest reply. Unless waitsForAll, it ends stragglerTimeout after the first reply.
+func (c *Client) compareHeaders(ctx context.Context, s survey, height uint64, firstHeights map[chain.ValidatorID]uint64, waitsForAll bool) (confirmed []linkedHeader, err error) {
 	replies, err := askUntil(ctx, c, s.listHolders(height, height), func(ctx context.Context, peer chain.ValidatorID) ([]linkedHeader, error) {
-		return c.fetchHeaders(ctx, peer, height, height)
+		return c.fetchHeaders(ctx, peer, cmp.Or(firstHeights[peer], height), height)
 	}, func(map[chain.ValidatorID][]linkedHeader) bool { return !waitsForAll })
 	if err != nil {
-		return confirmed, fmt.Errorf("confirm height %d: %w", height, err)
+		return nil, fmt.Errorf("confirm height %d: %w", height, err)
 	}
 	for peer, headers := range replies {
-		if !confirmed.id.IsZero() && headers[0].id != confirmed.id {
-			return confirmed, fmt.Errorf("peers disagree at height %d: %s has block %s, another has %s", height, peer, headers[0].id, confirmed.id)
+		if id := headers[len(headers)-1].id; confirmed != nil && id != confirmed[len(confirmed)-1].id {
+			return nil, fmt.Errorf("peers disagree at height %d: %s has block %s, another has %s", height, peer, id, confirmed[len(confirmed)-1].id)
+		} else if len(headers) > len(confirmed) {
+			confirmed = headers
 		}
-		confirmed = headers[0]
 	}
 	return confirmed, nil
 }
