@@ -38,3 +38,25 @@ func TestThrottleOfAStallEndsWithTheStall(t *testing.T) {
 	s.advance(scriptBlockInterval)
 	require.Less(t, len(s.urgent), 10)
 }
+
+// Each run of consecutive nonces that is answered before an earlier one is a gap in the ledger.
+func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
+	const capacity = 1000
+	s := newScript(t, 5, 0)
+	for _, peer := range s.peers {
+		peer.capacity = 200
+	}
+	countGaps := func() (count int) {
+		for index, submitted := range s.records[1:] {
+			if submitted.latency < time.Hour && s.records[index].latency == time.Hour {
+				count++
+			}
+		}
+		return count
+	}
+	s.rate, s.capacity = 3*capacity, capacity
+	s.advance(20 * time.Second)
+	require.Greater(t, len(s.records)-s.stats.Outstanding, 18*capacity)
+	require.Less(t, countGaps(), 50)
+	require.Less(t, s.countDuplicates(), capacity/5)
+}

@@ -26,3 +26,6 @@ func (l *Ledger) IsNearGapLimit(account uint32) bool {
 func (l *Ledger) isSharedPoolScarce() bool {
 	return l.ranges.totals.borrowed > MaxBorrowedGaps-scarceGapCount
 }
+
+// GetGapCount returns the number of gaps that account has.
+func (l *Ledger) GetGapCount(account uint32) int { return l.ranges.gapCounts.getCount(account) }

@@ -25,6 +25,9 @@ const (
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
 	// end of a stall fills them for less.
 	overloadTime = 3 * time.Second
+	// For a transfer that can wait, the least windows of all validators add up to maxIdleWindows, if each is at least
+	// minIdleNodeWindow. At minNodeWindow, 2,000 validators would take ten seconds of work.
+	maxIdleWindows, minIdleNodeWindow = 49152, 24
 )
 
 // admission counts the pending transfers, as they were at countedAt and have been added since.
@@ -88,6 +91,11 @@ func (a *admission) noteBlock(header *chain.Header, now, interval time.Duration)
 	}
 }
 
+// isExcess reports whether a client's transfer could not be answered in time anyway: it is overdue, or the overload has lasted.
+func (a *admission) isExcess(isRecent bool) bool {
+	return !isRecent || a.isFull && a.fullTime >= overloadTime
+}
+
 // noteCommit takes the number of answers that a block has given. A stall does not lower their rate.
 func (a *admission) noteCommit(now time.Duration, answerCount int) {
 	elapsed := min(now-a.committedAt, proposer.IdleInterval)
@@ -135,14 +143,18 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 // hasShare reports whether one more transfer of account fits in the node's window, or the network is not congested.
 func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	a, now := &f.admission, f.step.Now
-	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/f.peers.GetSpan().Size, minNodeWindow+int(a.answerCount*float64(windowTime)/float64(rateTime)))
+	rosterSize, minWindow := f.peers.GetSpan().Size, minNodeWindow
+	if a.isExcess(isRecent) {
+		minWindow = min(max(maxIdleWindows/rosterSize, minIdleNodeWindow), minNodeWindow)
+	}
+	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/rosterSize, minWindow+int(a.answerCount*float64(windowTime)/float64(rateTime)))
 	// Transfers outside their nonce window are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {
 		a.hadRoomAt = now
 	}
 	// One account gets only half of the window, and already while decisions are slow. So it cannot make others wait in a full network.
-	accountWindow := max(window/2, minNodeWindow)
+	accountWindow := max(window/2, minWindow)
 	if count := f.pending.CountAccountEntries(account); count >= accountWindow && isRecent && f.isSlow() &&
 		count-f.countWaiting(&f.pending).byAccount[account] >= accountWindow {
 		return false
@@ -160,7 +172,7 @@ func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 		}
 	}
 	counted := &a.all
-	if isRecent && (!a.isFull || a.fullTime < overloadTime) {
+	if !a.isExcess(isRecent) {
 		counted = &a.recent
 	}
 	return counted.hasRoom(account, window)

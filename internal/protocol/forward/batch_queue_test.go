@@ -155,7 +155,7 @@ func TestProposerStatesItsRoomAndRefusesOnlyFarBeyondIt(t *testing.T) {
 		}
 		takenCount += 512
 		require.EqualValues(t, max(sizeLimit-takenCount, 1), ack.RecentRoom)
-		require.EqualValues(t, 1024, ack.OverdueRoom)
+		require.EqualValues(t, sizeLimit/2, ack.OverdueRoom)
 	}
 	require.Equal(t, sizeLimit+8192, takenCount)
 }

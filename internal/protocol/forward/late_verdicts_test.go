@@ -1,8 +1,10 @@
 package forward_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,22 +12,32 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/protocol/verification"
 )
 
-func TestProposerGathersTheVerdictsThatBatchesLack(t *testing.T) {
-	h, profiles, key := newProposingHolder(t), step.Profiles{}, verdict.DeriveKey(nil)
+// addVerifier gives the holder a Verifier in a roster of nine machines, which all have load.
+func (h *holder) addVerifier(signatureBudget int, load liveness.Load) *verification.Verifier {
+	profiles, key := step.Profiles{}, verdict.DeriveKey(nil)
 	for id := chain.ValidatorID(1); id <= 9; id++ {
 		profiles[id] = step.Profile{Machine: step.MachineID(id), Build: key.GetBuild()}
 	}
 	h.Peers.SetProfiles(profiles)
-	h.Parameters.SignatureBudget = 10
+	h.Peers.MergeHeartbeats(append([]byte{0, 0}, bytes.Repeat([]byte{0, liveness.BeatIncrement + byte(load)}, 9)...))
+	h.Peers.SetOwnLoad(load)
+	h.Parameters.SignatureBudget = signatureBudget
 	accounts := make(chain.Accounts, parttest.AccountCount*chain.AccountSize)
 	verifier := verification.New(h.Context, h.Chain, h.Peers, &verdict.Authority{Key: key, Machine: uint64(h.Self.ID), PublicKeys: accounts})
 	h.Forwarder = forward.New(h.Context, h.Chain, h.Peers, verifier)
+	return verifier
+}
+
+func TestProposerGathersTheVerdictsThatBatchesLack(t *testing.T) {
+	h := newProposingHolder(t)
+	verifier := h.addVerifier(10, liveness.LowLoad)
 	h.PromiseHeight(1)
 
 	complete := chain.Batch{Transfers: h.newTransfers(10), Verdicts: make([]chain.Verdict, 3)}
@@ -46,4 +58,43 @@ func TestProposerGathersTheVerdictsThatBatchesLack(t *testing.T) {
 	require.Equal(t, slices.Concat(first.Transfers, second.Transfers), block.Transfers)
 	require.Len(t, block.Parts, 1)
 	require.Len(t, block.Parts[0].Verdicts, 3)
+}
+
+// No verifier answers, so every validator would have to verify each of these transfers.
+func TestSaturatedNetworkGetsTransfersWithoutVerdictsOnlyWithinTheBudget(t *testing.T) {
+	const budget, offeredCount, seconds = 1000, 4096, 4
+	for load, isLimited := range map[liveness.Load]bool{liveness.MediumLoad: false, liveness.HighLoad: true} {
+		h := newProposingHolder(t)
+		h.addVerifier(budget, load).Gather(make([]chain.Transfer, budget))
+		for range offeredCount / message.TransfersPerMessage {
+			h.receiveBatch(chain.Batch{Transfers: h.newTransfers(message.TransfersPerMessage)}, 0)
+		}
+		proposedCount := 0
+		for range 10 * seconds {
+			h.Now += 100 * time.Millisecond
+			block, _ := h.proposeOn(h.Chain.GetTip(), sizeLimit)
+			h.acceptBlock(t, block)
+			proposedCount += len(block.Transfers)
+		}
+		if isLimited {
+			require.InDelta(t, (seconds-1)*budget, proposedCount, message.TransfersPerMessage, "the first second is the wait for verdicts")
+		} else {
+			require.Equal(t, offeredCount, proposedCount)
+		}
+	}
+}
+
+func TestSaturatedCollectorKeepsTransfersThatCloseGapsInBatches(t *testing.T) {
+	h := newHolderAtGapLimit(t, 9)
+	h.addVerifier(10, liveness.HighLoad).Gather(make([]chain.Transfer, 10))
+	closing, opening := newTransfer(1, 101), newTransfer(1, nextNonceAtLimit+100)
+	h.receiveTransfer(closing, 0)
+	h.receiveTransfer(opening, 0)
+	isBatched := map[uint64]bool{}
+	for _, sent := range h.run(1200*time.Millisecond, nil) {
+		for _, transfer := range sent.Transfers.Transfers {
+			isBatched[transfer.Nonce] = isBatched[transfer.Nonce] || sent.IsBatch
+		}
+	}
+	require.Equal(t, map[uint64]bool{closing.Nonce: true, opening.Nonce: false}, isBatched)
 }

@@ -36,15 +36,25 @@ func (f *Forwarder) getSealInterval() time.Duration {
 }
 
 // splitEntries divides pooled entries into a batch of each class, and the loose ones. Those are of accounts near their
-// gap limit, and the proposer must order them by nonce.
+// gap limit, and the proposer must order them by nonce. While it may propose only few of them, those
+// that open no gap after the earlier ones of their batch are not loose.
 func (f *Forwarder) splitEntries(entries []*mempool.Entry) (batches [classCount][]*mempool.Entry, loose []*mempool.Entry) {
 	accounts := f.chain.GetState().Ledger
+	var gaplessKeys [classCount]map[chain.NonceKey]bool
 	for _, entry := range entries {
-		if class := getAgeClass(f.step.Now - entry.BornAt); !accounts.IsNearGapLimit(entry.From) || f.hasGapForEachEntry(&f.pool, entry.From) {
-			batches[class] = append(batches[class], entry)
-		} else {
-			loose = append(loose, entry)
+		class, key := getAgeClass(f.step.Now-entry.BornAt), entry.NonceKey()
+		if accounts.IsNearGapLimit(entry.From) && !f.hasGapForEachEntry(&f.pool, entry.From) {
+			lower, higher := getAdjacentKeys(key)
+			if _, isLimited := f.verifier.GetPlainAllowance(); !isLimited || !gaplessKeys[class][lower] && !gaplessKeys[class][higher] && f.opensGap(key) {
+				loose = append(loose, entry)
+				continue
+			}
+			if gaplessKeys[class] == nil {
+				gaplessKeys[class] = map[chain.NonceKey]bool{}
+			}
+			gaplessKeys[class][key] = true
 		}
+		batches[class] = append(batches[class], entry)
 	}
 	return batches, loose
 }

@@ -62,7 +62,7 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimi
 	f.sendPooled(true) // The other racers need what this one has collected.
 	f.refreshBatches(parent)
 	f.requeuePool(parent, func(route *mempool.Route) bool { return route.BatchID == 0 || !f.isProposer() }) // A backup that steps in has no copy of its batches.
-	q.limits = [classCount]int{sizeLimit, min(2*targetSize, sizeLimit)}
+	q.limits = [classCount]int{sizeLimit, min(max(2*targetSize, sizeLimit/2), sizeLimit)}
 
 	var entries []*mempool.Entry
 	var states []ledger.NonceState

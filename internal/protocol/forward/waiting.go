@@ -84,6 +84,9 @@ func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRec
 			return ErrAccountFull // It could become a waiting one too.
 		}
 	}
+	if state == ledger.NonceUnused && f.runsAheadOfGaps(key, isRecent) {
+		return ErrAccountFull
+	}
 	if state == ledger.NonceUnused && !f.admitSubmission(account, isRecent) {
 		return ErrPoolFull
 	}

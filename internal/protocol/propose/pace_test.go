@@ -38,7 +38,7 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 87, 3000},
 		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 7500 - chain.DefaultBlockTransfers},
-		{1600 * time.Millisecond, 1000, 137, 750},
+		{1600 * time.Millisecond, 1000, 137, 921},
 	} {
 		v, p := newPacedProposer(t)
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 5000})}))
