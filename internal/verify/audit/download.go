@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -108,8 +109,9 @@ func (a *auditor) readBlocks(ctx context.Context, node *auditedNode, lastHeight 
 	defer cancel()
 	idleTimer := time.AfterFunc(streamIdleTimeout, cancel)
 	defer idleTimer.Stop()
+	resetTimer := func() { idleTimer.Reset(streamIdleTimeout) }
 	recordProgress := func() {
-		idleTimer.Reset(streamIdleTimeout)
+		resetTimer()
 		a.reportPeriodicProgress()
 	}
 	for a.reference.height < lastHeight {
@@ -118,7 +120,7 @@ func (a *auditor) readBlocks(ctx context.Context, node *auditedNode, lastHeight 
 		if a.isOverReplayLimit() {
 			err = a.streamHeaders(ctx, node, min(lastHeight, a.requiredHeight-1), recordProgress)
 		} else {
-			err = a.streamBlocks(ctx, node, lastHeight, recordProgress)
+			err = a.replayBlocks(node, streamConcurrently(ctx, node.api, firstHeight, lastHeight, resetTimer), recordProgress)
 		}
 		if err != nil {
 			return err
@@ -148,8 +150,8 @@ func (a *auditor) streamHeaders(ctx context.Context, node *auditedNode, lastHeig
 	return nil
 }
 
-func (a *auditor) streamBlocks(ctx context.Context, node *auditedNode, lastHeight uint64, recordProgress func()) error {
-	for block, err := range node.api.StreamBlocks(ctx, a.reference.height+1, lastHeight) {
+func (a *auditor) replayBlocks(node *auditedNode, blocks iter.Seq2[client.Block, error], recordProgress func()) error {
+	for block, err := range blocks {
 		if err == nil {
 			err = a.reference.appendBlock(node.Name, block)
 		}
