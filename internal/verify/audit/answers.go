@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -16,9 +15,6 @@ import (
 // progressRowCount is the number of rows between two calls of answerLog.reportProgress.
 const progressRowCount = 1024
 
-// errEndOfAnswers stops a scan at the rows that were appended after the file was first read.
-var errEndOfAnswers = errors.New("end of the rows first read")
-
 // answer is a row of the results file, or the result of one of the audit's own probe transfers.
 type answer struct {
 	results.Row
@@ -30,6 +26,8 @@ type answer struct {
 type answerLog struct {
 	path   string
 	probes *spool[results.Row]
+	// rows holds the parsed file, in batches of progressRowCount.
+	rows spool[[]results.Row]
 
 	reportProgress func(format string, arguments ...any)
 	scanCount      int
@@ -60,8 +58,12 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 	isOtherNetwork := true
 	// replays has the number of scheduled rows of each replay in the file, by its start height and, for a trace, that number.
 	replays, countedRowCount := map[[2]uint64]uint64{}, uint64(0)
+	var batch []results.Row
 	err := results.ScanFile(path, func(row results.Row) error {
+		batch = append(batch, row)
 		if log.rowCount++; log.rowCount%progressRowCount == 0 {
+			log.rows.appendValue(batch)
+			batch = batch[:0]
 			reportProgress("read %d rows of the results file", log.rowCount)
 		}
 		if isOtherNetwork {
@@ -95,7 +97,11 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 		}
 		return nil
 	})
+	if len(batch) > 0 {
+		log.rows.appendValue(batch)
+	}
 	if isOtherNetwork && log.rowCount > 0 {
+		log.rows.closeFile()
 		return &answerLog{path: path, probes: probes}, fmt.Errorf("%s is from another network, since no ID in it has this genesis hash: pass that network's --dir, or replay again", path)
 	}
 	if err == nil && log.rowCount == 0 {
@@ -113,21 +119,17 @@ func readAnswerLog(path string, genesisHash chain.Hash, probes *spool[results.Ro
 
 // scanAnswers visits the summarized rows of the file, and then the probes.
 func (l *answerLog) scanAnswers(visit func(answer)) error {
-	if remaining := l.rowCount; remaining > 0 {
-		l.scanCount++
-		err := results.ScanFile(l.path, func(row results.Row) error {
+	l.scanCount++
+	visitedCount := 0
+	err := l.rows.scanValues(func(batch []results.Row) {
+		for _, row := range batch {
 			visit(answer{Row: row})
-			if remaining--; (l.rowCount-remaining)%progressRowCount == 0 {
-				l.reportProgress("checked %d of %d rows of the results file, in pass %d", l.rowCount-remaining, l.rowCount, l.scanCount)
-			}
-			if remaining == 0 {
-				return errEndOfAnswers
-			}
-			return nil
-		})
-		if !errors.Is(err, errEndOfAnswers) {
-			return cmp.Or(err, fmt.Errorf("%s was truncated during the audit", l.path))
 		}
+		visitedCount += len(batch)
+		l.reportProgress("checked %d of %d rows of the results file, in pass %d", visitedCount, l.rowCount, l.scanCount)
+	})
+	if err != nil {
+		return err
 	}
 	return l.probes.scanValues(func(row results.Row) { visit(answer{Row: row, isProbe: true}) })
 }

@@ -158,6 +158,7 @@ func newAuditor(network network, options Options, reportProgress func(string, ..
 func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	defer a.releaseResources()
 	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes, a.reportThrottledProgress)
+	defer func() { log.rows.closeFile() }()
 	if err := errors.Join(a.findUnmanagedNodes(ctx), a.pollAllNodes(ctx)); err != nil {
 		return nil, err
 	}
@@ -167,6 +168,7 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 		if err := errors.Join(a.followNetwork(ctx), a.findUnmanagedNodes(ctx)); err != nil {
 			return nil, err
 		}
+		log.rows.closeFile()
 		log, logError = readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes, a.reportThrottledProgress)
 	}
 	if logError != nil {

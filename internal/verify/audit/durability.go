@@ -49,7 +49,9 @@ func (c *durabilityCheck) indexDecisions(log *answerLog, isInPass func(chain.Non
 	})
 	decisionsErr := c.reference.decisions.scanValues(func(decisions []decision) {
 		for _, decision := range decisions {
-			if _, isAnswered := c.decisions[decision.Payment.NonceKey()]; isAnswered {
+			if !isInPass(decision.Payment.NonceKey()) {
+				continue
+			} else if _, isAnswered := c.decisions[decision.Payment.NonceKey()]; isAnswered {
 				c.decisions[decision.Payment.NonceKey()] = decision
 			}
 		}

@@ -48,16 +48,22 @@ func (s *spool[T]) scanValues(visit func(T)) error {
 		s.err = s.buffer.Flush()
 	}
 	decoder := gob.NewDecoder(io.NewSectionReader(s.file, 0, math.MaxInt64))
-	for s.err == nil {
-		var value T
-		switch err := decoder.Decode(&value); {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			s.err = err
-		default:
-			visit(value)
+	values := make(chan T, 16)
+	go func() { // Decoding takes about as long as the visits.
+		defer close(values)
+		for s.err == nil {
+			var value T
+			if s.err = decoder.Decode(&value); s.err == nil {
+				values <- value
+			}
 		}
+	}()
+	for value := range values {
+		visit(value)
+	}
+	if errors.Is(s.err, io.EOF) {
+		s.err = nil
+		return nil
 	}
 	return fmt.Errorf("temporary file in %s (set TMPDIR to use another directory): %w", os.TempDir(), s.err)
 }
