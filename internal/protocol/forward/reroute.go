@@ -32,11 +32,25 @@ func (f *Forwarder) followProposers() {
 	for _, batch := range l.reusable {
 		isDelivered[batch.id], isDelivered[batch.stamp] = true, true
 	}
-	l.unacked = slices.DeleteFunc(l.unacked, func(sent packet) bool { return !isDelivered[sent.stamp] })
+	l.unacked = slices.DeleteFunc(l.unacked, func(sent packet) bool {
+		if !isDelivered[sent.stamp] {
+			f.abandonPacket(sent)
+		}
+		return !isDelivered[sent.stamp]
+	})
 	l.unackedSince, l.recentAt, l.overdueAt, l.nextSendAt = 0, 0, 0, 0
 	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !isSealed(route) && !isDelivered[route.BatchID] }) // A sealed batch takes the new route.
 	f.relayBatches()
 	f.batches.restartWaits(f.step.Now)
+}
+
+// abandonPacket ends the wait for an acknowledgement. The entries need a check instead, even those in the tip, which a rival may still replace.
+func (f *Forwarder) abandonPacket(sent packet) {
+	for _, entry := range sent.entries {
+		if entry.IsTaken() && entry.Route.Stamp == sent.stamp {
+			f.parkEntry(&f.pool, entry, f.getEntryState(f.chain.GetTip(), entry))
+		}
+	}
 }
 
 // restartWaits keeps the time that batches have waited at a backup from counting as the queue of the proposer that it becomes.
