@@ -76,9 +76,9 @@ func (p *Pool) getRank(s *stream, now time.Duration) rank {
 		return rankUnusable
 	case !s.isHealthy():
 		return rankUnhealthy
-	case now < s.suspendedUntil || s.isBusy && p.avoidsBusy:
+	case now < s.suspendedUntil && p.avoidsSuspended || s.isBusy && p.avoidsBusy:
 		return rankSuspended
-	case p.options.PreferredSite != "" && s.node.Site != p.options.PreferredSite && !p.isSiteStuck:
+	case p.prefersSite && s.node.Site != p.options.PreferredSite && !p.isSiteStuck:
 		return rankRemote
 	}
 	return rankLocal
@@ -88,7 +88,7 @@ func (p *Pool) rankStreams(now time.Duration) {
 	recentInterval := p.options.SilenceTimeout - heartbeatInterval
 	p.responsive.streams, p.productive.streams = p.responsive.streams[:0], p.productive.streams[:0]
 	p.pair, p.resendCount = [2]*stream{}, 0
-	p.updateNodeShares()
+	p.updateNodeShares(now)
 	for index := range p.ranked {
 		p.ranked[index].streams = p.ranked[index].streams[:0]
 	}

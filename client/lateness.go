@@ -15,7 +15,7 @@ const (
 	latencyFactor     = 1.75
 	maxDeferredAge    = 1300 * time.Millisecond
 	minDeferringCount = 128
-	// Busy nodes are avoided while at least one healthy node in minSpareDivisor is not busy.
+	// Suspended, busy and remote nodes are avoided only while that leaves one healthy node in minSpareDivisor.
 	minSpareDivisor = 4
 	// While at most one node in maxUnhealthyDivisor is unhealthy, those are no sign of a fault of the whole network.
 	maxUnhealthyDivisor = 4
@@ -40,19 +40,31 @@ func (p *Pool) isAsLateAsOthers(entry *submission, now time.Duration) bool {
 	return now-entry.lastSentAt < time.Duration(latencyFactor*p.recentLatency.sum/p.recentLatency.weight) && now-entry.createdAt < maxDeferredAge
 }
 
-// nodeShares summarizes the health of the open streams.
+// nodeShares keeps a Pool from concentrating its load on a few nodes. A rise of the whole network's latency suspends nearly all.
 type nodeShares struct {
-	avoidsBusy, areMostHealthy bool
+	avoidsSuspended, avoidsBusy, prefersSite, areMostHealthy bool
 }
 
-func (p *Pool) updateNodeShares() {
-	healthyCount, spareCount := 0, 0
+func (p *Pool) updateNodeShares(now time.Duration) {
+	var healthyCount, timelyCount, spareCount, localCount, localSpareCount int
 	for _, open := range p.streams {
-		if open.isHealthy() {
-			if healthyCount++; !open.isBusy {
-				spareCount++
-			}
+		if !open.isHealthy() {
+			continue
 		}
+		isTimely, isLocal := now >= open.suspendedUntil, open.node.Site == p.options.PreferredSite
+		healthyCount, timelyCount, localCount = healthyCount+1, timelyCount+countIf(isTimely), localCount+countIf(isLocal)
+		spareCount += countIf(isTimely && !open.isBusy)
+		localSpareCount += countIf(isTimely && !open.isBusy && isLocal)
 	}
-	p.nodeShares = nodeShares{minSpareDivisor*spareCount >= healthyCount, maxUnhealthyDivisor*(len(p.streams)-healthyCount) <= len(p.streams)}
+	// If all are suspended they share the load anyway, and the Pool looks for others.
+	p.avoidsSuspended, p.avoidsBusy = timelyCount == 0 || minSpareDivisor*timelyCount >= healthyCount, minSpareDivisor*spareCount >= healthyCount
+	p.prefersSite = p.options.PreferredSite != "" && (minSpareDivisor*localSpareCount >= localCount || !p.avoidsBusy)
+	p.areMostHealthy = maxUnhealthyDivisor*(len(p.streams)-healthyCount) <= len(p.streams)
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }

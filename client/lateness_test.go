@@ -45,12 +45,22 @@ func TestBacklogOfATakeoverIsNotResent(t *testing.T) {
 func TestTransfersLeaveAStragglerInALateNetwork(t *testing.T) {
 	s := newScript(t, 20, 2000)
 	s.minLatency = 1200 * time.Millisecond
-	s.advance(4 * time.Second)
+	s.advance(10 * time.Second)
 	require.True(t, s.isOverloaded())
 	straggler := s.peers[0]
 	straggler.isCutOff = true
-	s.advance(4 * time.Second)
+	s.advance(3 * time.Second)
+	require.Greater(t, straggler.heldCount, 100)
 	straggler.reportedHealth = HealthLagging
 	s.advance(200 * time.Millisecond)
 	require.Zero(t, straggler.heldCount)
+}
+
+func TestRiseOfTheLatencyLeavesTheLoadSpread(t *testing.T) {
+	s := newScript(t, 20, 2000)
+	s.minLatency = 1200 * time.Millisecond
+	s.advance(6 * time.Second)
+	for _, peer := range s.peers {
+		require.Less(t, peer.heldCount, s.stats.Outstanding/4)
+	}
 }
