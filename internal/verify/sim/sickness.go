@@ -20,6 +20,8 @@ type sickness struct {
 	// omittedPercent of the transfers that peers forward to the node never reach its pool. It is always the same ones.
 	omittedPercent int
 	syncDelay      time.Duration
+	// minBusyShare is the least load that the node measures.
+	minBusyShare float64
 	// rewriteDatagram, unless it is nil, edits each outgoing datagram in place, like a release with another encoding.
 	rewriteDatagram func(payload []byte)
 }

@@ -1,0 +1,41 @@
+//go:build mutation
+
+package mutation
+
+var takeoverBugs = []plantedBug{
+	{
+		"takeover: routes that ignore the notice", "protocol/peers/roles.go",
+		"v.IsFenced(incumbent) || ", "",
+		"protocol/peers", "TestNoticeMovesEachBackupUpByOne", "has not taken the role",
+	},
+	{
+		"takeover: taking the gap between blocks for a loss", "protocol/forward/inclusion.go",
+		"case f.isDelayedByGap(l, entry):", "case false:",
+		"verify/sim", "TestTakeoverAboveTheBudget", "sent twice",
+	},
+	{
+		"takeover: no check of an abandoned packet's transfers", "protocol/forward/reroute.go",
+		"f.abandonPacket(sent)", "_ = sent",
+		"verify/sim", "TestTransferInALosingBlockAtATermsEndIsSentAgain", "is not less than",
+	},
+	{
+		"roles: backups that ignore the avoided ranks", "protocol/proposer/schedule.go",
+		"standing = max(standing, Demoted)", "_ = rank",
+		"verify/sim", "TestRolesAndClientsAvoidLoadedMachines", "a loaded backup",
+	},
+	{
+		"roles: a collector that stays although it is saturated", "protocol/peers/suitability.go",
+		"v.GetLoad(slot) == liveness.FullLoad && v.IsBusy(slot)", "false && v.IsBusy(slot)",
+		"verify/sim", "TestRolesAndClientsAvoidLoadedMachines", "a loaded collector",
+	},
+	{
+		"pool: leaving a straggler's transfers with it in a late network", "../client/timeouts.go",
+		"(!p.isOverloaded() || p.areMostHealthy)", "!p.isOverloaded()",
+		"../client", "TestTransfersLeaveAStragglerInALateNetwork", "Should be zero",
+	},
+	{
+		"pool: resending the backlog of a takeover", "../client/timeouts.go",
+		"case p.isAsLateAsOthers(entry, now):", "case false:",
+		"../client", "TestBacklogOfATakeoverIsNotResent", "is not less than",
+	},
+}
