@@ -25,7 +25,7 @@ func (v *View) HasTurn(turn Turn) bool {
 func (v *View) DrawLocalTurn(count int, turn Turn) []roster.Slot {
 	var candidates []roster.Slot
 	for rank, member := range v.topology.LocalSite {
-		if member.Live && turn.includes(rank) && !v.IsSelf(member.Slot) {
+		if member.Live && !v.excluded.Contains(member.Slot) && turn.includes(rank) && !v.IsSelf(member.Slot) {
 			candidates = append(candidates, member.Slot)
 		}
 	}
