@@ -97,17 +97,22 @@ func (f *Fetcher) ExpectsBlock(height uint64) bool {
 		slices.ContainsFunc(f.partials, func(partial *partialBlock) bool { return partial.height == height && partial.startedAt > minStartedAt })
 }
 
-// getRelayGrace takes the next block to be as large as the tip. A fetch that overtakes a slow relay
-// would double the bytes just when they are scarce. A gateway fetches first, for its whole machine.
+// getRelayGrace returns how long the relay may take. A fetch that overtakes a slow relay would double the bytes just
+// when they are scarce. A gateway fetches first, for its whole machine, and the others allow as long again for that.
 func (f *Fetcher) getRelayGrace() time.Duration {
-	grace := f.step.Timing.MinRelayGrace
-	if tip := f.chain.GetTip(); tip.Block != nil {
-		grace += f.estimateTransmissionTime(len(tip.Block.Bytes()))
-	}
+	grace := f.step.Timing.MinRelayGrace + f.estimateBlockTime()
 	if !f.peers.GetTopology().IsGateway() {
-		grace += f.step.Timing.MinRelayGrace
+		grace *= 2
 	}
 	return grace
+}
+
+// estimateBlockTime takes a missing block to be as large as the tip.
+func (f *Fetcher) estimateBlockTime() time.Duration {
+	if tip := f.chain.GetTip(); tip.Block != nil {
+		return f.estimateTransmissionTime(len(tip.Block.Bytes()))
+	}
+	return 0
 }
 
 // estimateTransmissionTime returns the time allowed for one height, if each proposer sends byteCount bytes.
@@ -220,6 +225,8 @@ func (f *Fetcher) requestBlock(missing *missingBlock) {
 	}
 	if f.isCatchingUp() {
 		missing.timeout *= handshakeRoundTrips // A second source would double the work.
+	} else if f.step.Parameters.Proposers == 1 {
+		missing.timeout += f.estimateBlockTime() / 2 // That time is for the relay's two hops within a site.
 	}
 	request := message.FetchRequest{BlockID: missing.id}
 	if partial := f.findPartial(missing.id); partial != nil {
