@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -41,6 +42,8 @@ type stream struct {
 	// request and position, that of the last answer, belong to the goroutine that calls run.
 	request  trackedRequest
 	position Position
+	// ended is the reused memory of receiveEvents.
+	ended []endedSubmission
 
 	// The first heartbeat sets nodeIdentity and version. Behind a load balancer, nodeName is not node.Name.
 	nodeIdentity
@@ -98,28 +101,71 @@ func (s *stream) run() (err error) {
 	}
 	defer closeBody(response)
 	s.hasResponse.Store(true)
-	lines := bufio.NewScanner(response.Body)
-	for isFirst := true; lines.Scan(); isFirst = false {
-		var event StreamEvent
-		if err := json.Unmarshal(lines.Bytes(), &event); err != nil {
-			return fmt.Errorf("decode stream event: %w", err)
-		}
-		if expected := p.options.GenesisHash; isFirst && expected != "" && !strings.EqualFold(event.GenesisHash, expected) {
-			return fmt.Errorf("the node has the genesis hash %s, expected %s", event.GenesisHash, expected)
-		}
-		p.mutex.Lock()
-		now := p.getTime()
-		if isFirst {
+	batches := bufio.NewScanner(response.Body)
+	batches.Split(scanCompleteLines)
+	var events []StreamEvent
+	for isFirst := true; batches.Scan(); isFirst = false {
+		events, err = decodeEvents(events[:0], batches.Bytes())
+		if isFirst && len(events) > 0 {
+			if expected := p.options.GenesisHash; expected != "" && !strings.EqualFold(events[0].GenesisHash, expected) {
+				return fmt.Errorf("the node has the genesis hash %s, expected %s", events[0].GenesisHash, expected)
+			}
 			connectTimer.Stop()
-			p.addStream(s, &event, now)
 		}
-		callback, answer := p.receiveEvent(s, &event, now)
-		p.mutex.Unlock()
-		if callback != nil {
-			callback(answer)
+		if s.receiveEvents(events, isFirst); err != nil {
+			return err
 		}
 	}
-	return cmp.Or(lines.Err(), io.EOF)
+	return cmp.Or(batches.Err(), io.EOF)
+}
+
+// scanCompleteLines is a bufio.SplitFunc whose tokens are all the lines that have arrived.
+func scanCompleteLines(data []byte, isAtEOF bool) (advance int, token []byte, err error) {
+	if advance = bytes.LastIndexByte(data, '\n') + 1; advance == 0 && isAtEOF {
+		advance = len(data)
+	}
+	if advance == 0 {
+		return 0, nil, nil
+	}
+	return advance, data[:advance], nil
+}
+
+// decodeEvents appends the event of each line, up to the first invalid one.
+func decodeEvents(events []StreamEvent, lines []byte) ([]StreamEvent, error) {
+	for line := range bytes.Lines(lines) {
+		events = append(events, StreamEvent{})
+		if err := json.Unmarshal(line, &events[len(events)-1]); err != nil {
+			return events[:len(events)-1], fmt.Errorf("decode stream event: %w", err)
+		}
+	}
+	return events, nil
+}
+
+// receiveEvents takes the Pool's mutex once. All streams get a block's answers at the same moment, and would otherwise
+// pass the mutex between threads for each.
+func (s *stream) receiveEvents(events []StreamEvent, isFirst bool) {
+	p, ended := s.pool, s.ended[:0]
+	p.mutex.Lock()
+	now := p.getTime()
+	for index := range events {
+		if isFirst && index == 0 {
+			p.addStream(s, &events[0], now)
+		}
+		if callback, answer := p.receiveEvent(s, &events[index], now); callback != nil {
+			ended = append(ended, endedSubmission{callback, answer})
+		}
+	}
+	p.mutex.Unlock()
+	for index := range ended {
+		ended[index].callback(ended[index].answer)
+	}
+	clear(ended)
+	s.ended = ended
+}
+
+type endedSubmission struct {
+	callback func(Answer)
+	answer   Answer
 }
 
 func (p *Pool) newClient(nodeURL string) *Client {
