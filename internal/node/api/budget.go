@@ -21,6 +21,9 @@ const (
 	// A turn checks minTurnSize to maxTurnSize transfers, which takes about 0.2 to 3 ms.
 	minTurnSize = 4
 	maxTurnSize = 64
+	// On several threads, a stream's longest turn is up to maxStreamTurnFactor times as long, since consensus does not wait for
+	// it. One goroutine checks a stream, so the cost of a signature and the waits for the engine bound its rate.
+	maxStreamTurnFactor = 4
 	// invalidTransferDelay limits all connections together to 1,000 invalid transfers a second.
 	invalidTransferDelay = time.Millisecond
 )

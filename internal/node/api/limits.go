@@ -8,7 +8,7 @@ const (
 	// maxBodyBytes holds maxBatchSize transfers of at most 280 bytes each, with room for indentation.
 	maxBodyBytes = 512 << 10
 	maxBatchSize = 1000
-	// maxLineBytes bounds one line of a transfer stream, and is the size of its read buffer.
+	// maxLineBytes bounds one line of a transfer stream. Its read buffer has that size for each maxTurnSize transfers of a turn.
 	maxLineBytes   = 16 << 10
 	maxWait        = 30 * time.Second
 	maxEndpoints   = 32

@@ -25,6 +25,8 @@ type Config struct {
 	Name string
 	// Verify, unless it is empty, replaces the mode of the genesis.
 	Verify chain.Verification
+	// ThreadCount is the number of threads that run Go code. The default is 1.
+	ThreadCount int
 	// Genesis, Accounts and Verifier may be nil if Server.SetGenesis supplies them later.
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
@@ -68,6 +70,7 @@ type Server struct {
 	waiters      *waiterTable
 	// budget is for submissions, and readBudget for blocks and other large reads.
 	budget, readBudget *checkBudget
+	streamTurnFactor   int
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
@@ -102,7 +105,7 @@ func NewServer(config Config) *Server {
 		batchResults:     newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
 		accountPages:     newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
-	s.transferStreams.sharesTime = true
+	s.transferStreams.sharesTime, s.streamTurnFactor = true, min(max(config.ThreadCount, 1), maxStreamTurnFactor)
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}

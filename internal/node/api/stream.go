@@ -89,7 +89,7 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 
 // readInput submits the lines of body, and reports whether their answers should still be written.
 func (t *transferStream) readInput(body io.Reader) bool {
-	reader := bufio.NewReaderSize(body, maxLineBytes)
+	reader := bufio.NewReaderSize(body, t.server.streamTurnFactor*maxLineBytes)
 	for t.waitForBacklog() {
 		// The context is checked after the deadline is set, so that an interruption cannot be overwritten.
 		if t.output.controller.SetReadDeadline(time.Now().Add(idleTimeout)) != nil || t.ctx.Err() != nil {
@@ -129,8 +129,12 @@ func (t *transferStream) skipLinePart(hasMoreParts bool) []*waiter {
 		t.invalidCount++
 		return nil
 	}
+	return []*waiter{t.refuseLongLine()}
+}
+
+func (t *transferStream) refuseLongLine() *waiter {
 	t.lineCount++
-	return []*waiter{{index: t.lineCount, err: newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the line exceeds the limit of %d bytes", maxLineBytes)}}
+	return &waiter{index: t.lineCount, err: newError(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the line exceeds the limit of %d bytes", maxLineBytes)}
 }
 
 // waitForBacklog waits until the stream may read more, and reports false if it has ended first.
@@ -147,12 +151,18 @@ func (t *transferStream) waitForBacklog() bool {
 
 // checkLines decodes and verifies line, and the further lines in reader's buffer that fit in one turn.
 func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedAt time.Time) (waiters []*waiter) {
-	decoder := t.server.newMemberDecoder()
+	decoder, turnSize := t.server.newMemberDecoder(), t.connection.turnSize
+	if turnSize == maxTurnSize {
+		turnSize *= t.server.streamTurnFactor
+	}
 	for lineCount := 1; ; lineCount++ {
+		isTooLong := len(line) > maxLineBytes
 		if t.lineCount == 0 {
 			line = bytes.TrimPrefix(line, []byte(byteOrderMark))
 		}
-		if len(bytes.TrimLeft(line, jsonWhitespace)) > 0 {
+		if isTooLong {
+			waiters = append(waiters, t.refuseLongLine())
+		} else if len(bytes.TrimLeft(line, jsonWhitespace)) > 0 {
 			t.lineCount++
 			w := &waiter{index: t.lineCount, receivedAt: receivedAt}
 			decoder.decodeMember(w, line)
@@ -161,7 +171,7 @@ func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedA
 			sendSignal(t.target.signal)
 		}
 		buffered, _ := reader.Peek(reader.Buffered()) // Peek cannot fail for buffered bytes.
-		if lineCount >= t.connection.turnSize || bytes.IndexByte(buffered, '\n') < 0 {
+		if lineCount >= turnSize || bytes.IndexByte(buffered, '\n') < 0 {
 			t.refuseThrottled(waiters)
 			decoder.checkSignatures(waiters)
 			return waiters

@@ -53,7 +53,7 @@ func startNode(network *Network, name string) *Node {
 		stopped: make(chan struct{}), health: client.HealthServing, poolCapacity: 1 << 16, ages: map[chain.Payment]time.Duration{},
 	}
 	node.Server = api.NewServer(api.Config{
-		Name: name, Genesis: network.Genesis, Accounts: network.accounts, Verifier: network.verifier, Backend: node,
+		Name: name, Genesis: network.Genesis, Accounts: network.accounts, Verifier: network.verifier, Backend: node, ThreadCount: 2,
 		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "snownet_up 1\n") }),
 	})
 	node.publishState()
