@@ -14,11 +14,14 @@ import (
 const (
 	// The interval grows by intervalShare of the time by which decisions exceed half of their target.
 	intervalShare = 0.75
+	// Beyond LoadedBlockInterval it does so only up to blocks of amortizingSize transfers. Larger ones save little
+	// more of the fixed cost, and take longer through the relay, which would lengthen the interval again.
+	amortizingSize = 4096
 	// The interval grows in proportion to the transfers a second, and reaches LoadedBlockInterval at loadedRate.
 	loadedRate = 50_000
 	// It also rises by intervalRise a block while over minFullShare of the validators have FullLoad, and does not fall while
 	// minHighShare have HighLoad. Both need minMediumShare with MediumLoad, so that a sick fifth alone delays nobody.
-	minMediumShare, minHighShare, minFullShare = 0.25, 0.05, 0.02
+	minMediumShare, minHighShare, minFullShare = 0.25, 0.08, 0.04
 	intervalRise, intervalFall                 = 4 * time.Millisecond, 2 * time.Millisecond
 )
 
@@ -48,7 +51,9 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 		load := min(float64(len(parent.Block.Transfers))/interval.Seconds()/loadedRate, 1)
 		target = max(target, time.Duration(load*float64(p.step.Timing.LoadedBlockInterval)))
 		// Blocks keep half of their limit free, for bursts and for a backlog.
-		maxTarget = max(interval*time.Duration(p.step.Parameters.BlockTransfers/2)/time.Duration(len(parent.Block.Transfers)+1), minInterval)
+		transferTime := float64(interval) / float64(len(parent.Block.Transfers)+1)
+		maxTarget = max(time.Duration(transferTime*float64(p.step.Parameters.BlockTransfers/2)), minInterval)
+		target = min(target, max(time.Duration(transferTime*amortizingSize), p.step.Timing.LoadedBlockInterval, minInterval))
 	}
 	return uint16(min(max((3*interval+target)/4, p.getIntervalForCPU(interval)), (3*interval+maxTarget)/4).Milliseconds())
 }

@@ -38,7 +38,7 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 87, 3000},
 		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 7500 - chain.DefaultBlockTransfers},
-		{1600 * time.Millisecond, 1000, 137, 921},
+		{1600 * time.Millisecond, 1000, 88, 921},
 	} {
 		v, p := newPacedProposer(t)
 		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 5000})}))
@@ -69,6 +69,15 @@ func settleInterval(p *Proposer, startMs uint16, transferRate int) uint16 {
 		startMs = p.getIntervalMs(&consensus.Node{Block: &chain.Block{Header: header, Transfers: make([]chain.Transfer, transferRate*int(startMs)/1000)}})
 	}
 	return startMs
+}
+
+func TestSlowDecisionsLengthenOnlyTheIntervalOfSmallBlocks(t *testing.T) {
+	v, p := newPacedProposer(t)
+	v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
+	v.PassTime(1600*time.Millisecond, 9)
+	for transferRate, expectedMs := range map[int]int{5000: 400, 20_000: 205, 30_000: 150, 50_000: 150} {
+		require.InDelta(t, expectedMs, settleInterval(p, 50, transferRate), 4, "at %d transfers/s", transferRate)
+	}
 }
 
 func TestIntervalRisesWithTheRateOfTransfers(t *testing.T) {
