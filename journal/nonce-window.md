@@ -55,3 +55,17 @@ one to the other, with a model that keeps every used nonce. `TestTransfersBeyond
 window on real validators.
 
 No block records when a nonce expired, so a `nonce_expired` answer now has no height at all.
+
+## The reserve
+
+33 accounts could empty the pool for good, and every other account then had 4 gaps: too few for a busy one whose transfers enter through several nodes. No rule can remove the case, since a gap is state
+that every validator keeps. A rule can only make it need many accounts, and leave small borrowers alone for longest.
+
+| Option | Accounts that deny another its fifth gap | Verdict |
+| --- | --- | --- |
+| An account may have an eighth of what is left, as in a switch's shared buffer | About 110 (calculated) | The pool shrinks geometrically, so the number grows only with its logarithm |
+| A second pool for gaps 5 to 64 | 8,700 (calculated) | Needs a second total in the state, and 33 accounts still hold everybody to 64 |
+| **An empty pool lends on, and the cap halves with each further 65,536** | 26,348 | Chosen. It reads only the existing total, and refuses nothing that version 2 allowed |
+
+Holding the others to c gaps takes about 65,536/c accounts. The bound rises from 4.5 to 5.2 million gaps at 1,000,000 accounts.
+Rule versions from 3 up belong to the users, so the reserve comes with the chain's format 1, under every version that has the window. Blocks of format 0 keep the old rule.

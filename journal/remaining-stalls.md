@@ -22,7 +22,6 @@ That does not cover a second validator that loses its disk while it joins. Its e
 
 | Known issue | What would end it |
 | --- | --- |
-| [shared-gap-pool-exhausted](nonce-window.md) | Bounded memory cannot guarantee every account many gaps, so some number of accounts always empties the pool. A reserve for small borrowers would raise that number from 33 to thousands. The pool is part of rule version 2, so it needs a new version |
 | [wrong-base-span-hash](archive-set.md) | A change that replaces a span's hash, or 34 MB of headers for one read |
 | [distant-site-resumes-late](bugs/bug-distant-site-resumes-late.md) | One call for the survey, the headers and the first blocks, instead of eight round trips |
 

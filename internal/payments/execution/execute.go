@@ -140,6 +140,7 @@ func (s *State) Execute(parent *Result, block *chain.Block) (*Result, error) {
 // checkHeader checks what precedes the execution of a child of base, and returns its ledger rules.
 func (s *State) checkHeader(base *tip, header *chain.Header) (ledger.Rules, error) {
 	rules, isKnown := s.ruleTable[header.Rules]
+	rules = rules.ForFormat(header.Format)
 	switch {
 	case header.Height != base.height+1 || header.Parent != base.id:
 		return rules, fmt.Errorf("block %d with parent %s does not extend block %d (%s)", header.Height, header.Parent, base.height, base.id)
@@ -217,7 +218,7 @@ func (s *State) HasGapMargin(parent *Result, account uint32, accountMargin, shar
 // getChildBase returns the overlay, or nil, and the rules with which a child of parent is executed.
 func (s *State) getChildBase(parent *Result) (*ledger.Overlay, ledger.Rules) {
 	if s.isSpeculative(parent) {
-		return parent.overlay, s.ruleTable[parent.Schedule.InForce]
+		return parent.overlay, s.ruleTable[parent.Schedule.InForce].ForFormat(s.buildFormat)
 	}
-	return nil, s.ruleTable[s.Schedule.InForce]
+	return nil, s.ruleTable[s.Schedule.InForce].ForFormat(s.buildFormat)
 }

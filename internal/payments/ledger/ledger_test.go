@@ -65,6 +65,7 @@ func (a *modelAccount) getNextNonce() (nextNonce uint64) {
 type model struct {
 	accounts                     []*modelAccount
 	maxAccountGaps, maxTotalGaps int
+	format                       chain.FormatVersion
 	version                      chain.RuleVersion
 }
 
@@ -76,7 +77,13 @@ func (m *model) mustWait(sender *modelAccount, nonce uint64) bool {
 	}
 	sender.usedNonces[nonce] = true
 	defer delete(sender.usedNonces, nonce)
-	return len(sender.listGapEnds()) > max(gapCount, GuaranteedGaps) && (gapCount >= m.maxAccountGaps || borrowedCount >= m.maxTotalGaps)
+	accountCap := m.maxAccountGaps
+	for lentCount := m.maxTotalGaps; lentCount <= borrowedCount && accountCap > 0; lentCount += m.maxTotalGaps / 8 {
+		if accountCap /= 2; m.format == chain.Format0 || m.maxTotalGaps < 8 {
+			accountCap = 0
+		}
+	}
+	return len(sender.listGapEnds()) > max(gapCount, GuaranteedGaps) && gapCount >= accountCap
 }
 
 func (m *model) applyPayment(payment chain.Payment) chain.Outcome {
@@ -135,7 +142,8 @@ func TestLedgerMatchesModel(t *testing.T) {
 		return buildTransfer(accounts.Draw(t, "from"), accounts.Draw(t, "to"), values.Draw(t, "amount"), values.Draw(t, "nonce"))
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		expected := model{maxAccountGaps: rapid.IntRange(1, 12).Draw(t, "maxAccountGaps"), maxTotalGaps: rapid.IntRange(1, 30).Draw(t, "maxTotalGaps")}
+		expected := model{maxAccountGaps: rapid.IntRange(1, 30).Draw(t, "maxAccountGaps"), maxTotalGaps: rapid.IntRange(1, 30).Draw(t, "maxTotalGaps")}
+		expected.format = rapid.SampledFrom([]chain.FormatVersion{chain.Format0, chain.Format1}).Draw(t, "format")
 		for _, balance := range balances {
 			expected.accounts = append(expected.accounts, &modelAccount{balance: balance, usedNonces: map[uint64]bool{}})
 		}
@@ -147,7 +155,7 @@ func TestLedgerMatchesModel(t *testing.T) {
 			}
 			rules := DefaultRuleTable()[expected.version]
 			rules.MaxAccountGaps, rules.MaxSharedGaps = expected.maxAccountGaps, expected.maxTotalGaps
-			overlay := ledger.NewOverlay(nil, rules, len(block))
+			overlay := ledger.NewOverlay(nil, rules.ForFormat(expected.format), len(block))
 			outcomes := overlay.ApplyAll(block)
 			ledger.Commit(overlay)
 			for index, transfer := range block {

@@ -22,7 +22,7 @@ func BenchmarkFullWindows(b *testing.B) {
 			for b.Loop() {
 				w := newWorkload()
 				before, accounts := readHeapBytes(), w.random.Perm(benchmarkAccountCount)
-				for count := range GuaranteedGaps*benchmarkAccountCount + MaxBorrowedGaps {
+				for count := range GuaranteedGaps*benchmarkAccountCount + 19*MaxBorrowedGaps/8 {
 					account := uint32(accounts[count%benchmarkAccountCount])
 					w.ledger.useNonces(chain.NonceKey{Account: account, Nonce: w.ledger.GetNextNonce(account) + 1 + rand.Uint64N(maxSkip)})
 				}

@@ -59,7 +59,7 @@ func (o *Overlay) getGapCount(index uint32) int {
 
 func (o *Overlay) canOpenGap(index uint32, accountMargin, sharedMargin int) bool {
 	count := o.getGapCount(index) + accountMargin
-	return count < GuaranteedGaps || count < o.rules.MaxAccountGaps && o.totals.borrowed+sharedMargin < o.rules.MaxSharedGaps
+	return count < GuaranteedGaps || count < o.rules.getAccountCap(o.totals.borrowed+sharedMargin)
 }
 
 // useScatteredNonce marks an unused nonce as used, which is maxNonce or not sender's next. It returns the state that the nonce had before.

@@ -1,7 +1,6 @@
 package forward_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/ledger"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
@@ -180,13 +178,7 @@ func TestOtherAccountsCannotShrinkANonceWindow(t *testing.T) {
 	}
 	h.receiveTransfer(newTransfer(0, 200), 0)
 	h.receiveTransfer(newTransfer(0, 0), 0)
-	block := h.buildNextBlock()
-	require.NotEmpty(t, block.Transfers)
-	var violation error
-	if len(block.Transfers) != 2 {
-		violation = fmt.Errorf("the block lacks the transfer that opens gap %d of its account", ledger.GuaranteedGaps+1)
-	}
-	knownissue.ExpectFailure(t, "shared-gap-pool-exhausted", violation)
+	require.Len(t, h.buildNextBlock().Transfers, 2)
 }
 
 func TestUnackedTimeEndsWhenNothingIsLeftToSend(t *testing.T) {

@@ -100,7 +100,7 @@ func (f *Forwarder) hasReservedRoom(key chain.NonceKey) bool {
 	switch {
 	case f.isInOrder(key):
 		return count < 2*(maxPendingInOrder-length)
-	case f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, key.Account, count, ledger.MaxBorrowedGaps):
+	case f.chain.GetState().HasGapMargin(f.chain.GetTip().Result, key.Account, count, math.MaxInt32/2): // No gap is left to borrow.
 		return length < maxPendingGuaranteed
 	case count >= 2*(maxPendingWithGaps-length):
 		return false

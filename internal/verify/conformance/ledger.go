@@ -178,7 +178,7 @@ func checkBorrowedGaps(s *session) {
 	s.postTransfers(s.signPayments(separators), decisionTimeout).decodeSuccess(&results)
 	for index, result := range results {
 		s.expect(result.Reason != client.ReasonAwaitingNonces,
-			"a transfer that opens one of %d gaps waits for earlier nonces (index %d), which is right only if other accounts have borrowed the whole pool", len(separators), index)
+			"a transfer that opens one of %d gaps waits for earlier nonces (index %d), which is right only if other accounts have borrowed far beyond the pool", len(separators), index)
 	}
 	for _, result := range s.submitBatch(separators...) {
 		s.expectAccepted("a transfer that borrows a gap", result)
