@@ -33,3 +33,8 @@ and some fell 10 to 35 s behind. The hop traces show three ways in which they de
 
 The profile of a machine at 30,000/s had the validators at 51% and the tunnel at 21%. Execution took 8.7%, datagrams 8.6 to 10.3%, and of those the refresh of the peer view, which scans the roster, 3.6 to 4.6%.
 The round used 164 core-hours.
+
+## Second round
+
+**Question.** Loaded machines now leave the relay, the roles and the clients' choice; the peer view and the queries cost less; and a backlog's nonce gaps are bounded. One machine has too few hosts for a slow tenth,
+and the simulator's stolen time is a guess. Do those changes end the collapse at 30,000/s on 2,000 validators, and what sets the pace now? How long do a takeover, a join and a rolling restart take?
