@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +19,7 @@ import (
 // testDepth and firstOpened describe newAccountState, whose account 0 has a balance of 100.
 const testDepth, firstOpened = 4, 4
 
-func newAccountState(t *testing.T, openedLimit int) *State {
+func newAccountState(t testing.TB, openedLimit int) *State {
 	accounts, parameters := make(chain.Accounts, firstOpened*chain.AccountSize), chain.DefaultParameters()
 	accounts.SetAccount(0, [32]byte{}, 100)
 	parameters.Depth, parameters.OpenedAccounts = testDepth, openedLimit
@@ -47,7 +49,7 @@ func buildPayment(from, to uint32, nonce uint64, senderKey int) chain.Transfer {
 }
 
 // acceptTransfers builds a block, and applies its decoded encoding.
-func acceptTransfers(t *testing.T, s *State, transfers ...chain.Transfer) chain.ExecutedBlock {
+func acceptTransfers(t testing.TB, s *State, transfers ...chain.Transfer) chain.ExecutedBlock {
 	built, _ := s.Build(nil, chain.Header{}, nil, transfers)
 	block, err := chain.DecodeBlock(built.Bytes())
 	require.NoError(t, err)
@@ -56,7 +58,7 @@ func acceptTransfers(t *testing.T, s *State, transfers ...chain.Transfer) chain.
 	return executed
 }
 
-func passBlocks(t *testing.T, s *State, count int) {
+func passBlocks(t testing.TB, s *State, count int) {
 	for range count {
 		acceptTransfers(t, s)
 	}
@@ -195,4 +197,42 @@ func TestFirstBlockOfFormat1MayChangeAccounts(t *testing.T) {
 	s, err := DecodeState(s.genesis, s.Encode())
 	require.NoError(t, err)
 	require.Equal(t, []chain.Outcome{chain.Accepted, chain.Accepted}, acceptTransfers(t, s, buildOpening(0, 1, 1), buildReplacement(1, 0, 0, 2)).Outcomes)
+}
+
+// BenchmarkOpenedAccounts decodes and applies full blocks, on a chain that has reached its limit of accounts.
+func BenchmarkOpenedAccounts(b *testing.B) {
+	const blockSize = chain.DefaultBlockTransfers
+	s, random := newAccountState(b, 0), rand.New(rand.NewPCG(1, 2))
+	applyBlock := func(buildTransfer func() chain.Transfer) (elapsed time.Duration) {
+		transfers := make([]chain.Transfer, blockSize)
+		for index := range transfers {
+			transfers[index] = buildTransfer()
+		}
+		built, _ := s.Build(nil, chain.Header{}, nil, transfers)
+		encoded := built.Bytes()
+		runtime.GC() // A validator has not seen the keys before.
+		runtime.GC()
+		startedAt := time.Now()
+		block, _ := chain.DecodeBlock(encoded)
+		_, err := s.Apply(block)
+		require.NoError(b, err)
+		return time.Since(startedAt)
+	}
+	var openingTime, transferTime time.Duration
+	for nonce := 0; nonce < chain.MaxOpenedAccounts; {
+		openingTime += applyBlock(func() chain.Transfer { nonce++; return buildOpening(uint64(nonce-1), 0, nonce) })
+	}
+	passBlocks(b, s, testDepth)
+	for b.Loop() {
+		transferTime += applyBlock(func() chain.Transfer {
+			sender := firstOpened + random.Uint32N(chain.MaxOpenedAccounts)
+			return buildPayment(sender, firstOpened+random.Uint32N(chain.MaxOpenedAccounts), s.Ledger.GetNextNonce(sender), int(sender)-firstOpened+1)
+		})
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/float64(s.Keys.GetSummary().OpenedCount), "bytes/account")
+	b.ReportMetric(float64(openingTime)/chain.MaxOpenedAccounts, "ns/opening")
+	b.ReportMetric(float64(transferTime)/float64(b.N*blockSize), "ns/transfer")
 }

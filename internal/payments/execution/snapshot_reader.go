@@ -37,10 +37,10 @@ func (s Summary) CheckCarrier(carrier *chain.Header) error {
 	return nil
 }
 
-// ReadSummary hashes a snapshot's contents. From chain.Format1 on, its memory does not depend on the number of genesis accounts.
+// ReadSummary hashes a snapshot's contents. From chain.Format1 on, its memory does not depend on the number of accounts.
 func ReadSummary(genesis *chain.Genesis, input io.Reader) (Summary, error) {
 	var ledgerHash chain.Hash
-	state, err := readSnapshot(genesis, input, func(state *State) (err error) {
+	state, err := readSnapshot(genesis, input, keytable.Check, func(state *State) (err error) {
 		ledgerHash, err = ledger.HashPages(input, state.GetKeys(nil).CountAccounts())
 		return err
 	})
@@ -54,7 +54,7 @@ func ReadSummary(genesis *chain.Genesis, input io.Reader) (Summary, error) {
 
 // ReadState reverses NewEncoder.
 func ReadState(genesis *chain.Genesis, input io.Reader) (*State, error) {
-	return readSnapshot(genesis, input, func(state *State) (err error) {
+	return readSnapshot(genesis, input, keytable.Read, func(state *State) (err error) {
 		state.Ledger, err = ledger.ReadPages(input, state.GetKeys(nil).CountAccounts())
 		return err
 	})
@@ -77,8 +77,11 @@ func DecodeCommittedState(genesis *chain.Genesis, data []byte, carrier *chain.He
 	return state, nil
 }
 
+// keyReader is keytable.Read or keytable.Check.
+type keyReader func(*chain.Genesis, io.Reader, keytable.Summary) (*keytable.Table, error)
+
 // readSnapshot reads all of input, except for the pages of a state that has them, which readPages must read.
-func readSnapshot(genesis *chain.Genesis, input io.Reader, readPages func(*State) error) (_ *State, err error) {
+func readSnapshot(genesis *chain.Genesis, input io.Reader, readKeys keyReader, readPages func(*State) error) (_ *State, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("decode snapshot: %w", err)
@@ -100,7 +103,7 @@ func readSnapshot(genesis *chain.Genesis, input io.Reader, readPages func(*State
 	if err != nil {
 		return nil, err
 	}
-	state, err := decodeFields(genesis, encoding[0], fields.Bytes(), input)
+	state, err := decodeFields(genesis, encoding[0], fields.Bytes(), input, readKeys)
 	if err != nil || !state.hasPages() {
 		return state, err
 	}
@@ -114,7 +117,7 @@ func readSnapshot(genesis *chain.Genesis, input io.Reader, readPages func(*State
 }
 
 // decodeFields also decodes the ledger of a state without pages, or reads the key table of one with pages from input.
-func decodeFields(genesis *chain.Genesis, encoding byte, data []byte, input io.Reader) (*State, error) {
+func decodeFields(genesis *chain.Genesis, encoding byte, data []byte, input io.Reader, readKeys keyReader) (*State, error) {
 	reader, state := wire.NewReader(data), newEmptyState(genesis)
 	if encoding != rules1Encoding {
 		if state.Rules = chain.RuleVersion(reader.ReadUint8()); state.Rules < chain.Rules2 {
@@ -146,7 +149,7 @@ func decodeFields(genesis *chain.Genesis, encoding byte, data []byte, input io.R
 		return nil, fmt.Errorf("its ancestry ends at block %d (%s), expected block %d (%s)", head.Height, head.BlockID, state.Height, state.BlockID)
 	}
 	var err error
-	if state.Keys, err = keytable.Read(genesis, input, keySummary); err != nil {
+	if state.Keys, err = readKeys(genesis, input, keySummary); err != nil {
 		return nil, err
 	}
 	return state, nil

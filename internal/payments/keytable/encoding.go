@@ -60,25 +60,42 @@ func (t *Table) WriteRecords(output io.Writer) error {
 
 // Read reverses WriteRecords for the log that expected describes.
 func Read(genesis *chain.Genesis, input io.Reader, expected Summary) (*Table, error) {
-	table, input := New(genesis), bufio.NewReader(io.LimitReader(input, int64(expected.RecordCount)*recordSize))
+	table := New(genesis)
+	return table, scanRecords(genesis, input, expected, func(added record) {
+		view := table.committed
+		view.linkRecord(&added)
+		table.appendRecords([]record{added}, view.totals)
+	})
+}
+
+// Check is Read without the memory of the records. Its result can only be summarized.
+func Check(genesis *chain.Genesis, input io.Reader, expected Summary) (*Table, error) {
+	table := New(genesis)
+	table.committed.totals.Summary = expected
+	return table, scanRecords(genesis, input, expected, func(record) {})
+}
+
+func scanRecords(genesis *chain.Genesis, input io.Reader, expected Summary, visit func(record)) error {
+	input = bufio.NewReader(io.LimitReader(input, int64(expected.RecordCount)*recordSize))
 	var encoded [recordSize]byte
+	var scanned totals
 	for position := range expected.RecordCount {
 		if _, err := io.ReadFull(input, encoded[:]); err != nil {
-			return nil, fmt.Errorf("invalid key table: record %d: %w", position, err)
+			return fmt.Errorf("invalid key table: record %d: %w", position, err)
 		}
-		reader, view := wire.NewReader(encoded[:]), table.committed
+		reader := wire.NewReader(encoded[:])
 		added := record{
 			sender: reader.ReadUint32(), account: reader.ReadUint32(), amount: reader.ReadUint64(), nonce: reader.ReadUint64(),
 			reference: reader.ReadUint64(), height: reader.ReadUint64(), key: reader.ReadHash(),
 		}
-		if count := view.CountAccounts(); int(added.sender) >= count || added.isOpening() && int(added.account) != count {
-			return nil, fmt.Errorf("invalid key table: record %d names accounts %d and %d, but there are %d accounts", position, added.sender, added.account, count)
+		if count := genesis.AccountCount + scanned.OpenedCount; int(added.sender) >= count || added.isOpening() && int(added.account) != count {
+			return fmt.Errorf("invalid key table: record %d names accounts %d and %d, but there are %d accounts", position, added.sender, added.account, count)
 		}
-		view.linkRecord(&added)
-		table.appendRecords([]record{added}, view.totals)
+		scanned.addRecord(&added)
+		visit(added)
 	}
-	if summary := table.GetSummary(); summary != expected {
-		return nil, fmt.Errorf("invalid key table: it has hash %s and %d openings, expected %s and %d", summary.Hash, summary.OpenedCount, expected.Hash, expected.OpenedCount)
+	if scanned.Summary != expected {
+		return fmt.Errorf("invalid key table: it has hash %s and %d openings, expected %s and %d", scanned.Hash, scanned.OpenedCount, expected.Hash, expected.OpenedCount)
 	}
-	return table, nil
+	return nil
 }
