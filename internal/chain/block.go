@@ -7,8 +7,12 @@ import (
 	"rowena.example/snownet/internal/chain/wire"
 )
 
-// MaxBlockTransfers is the greatest Parameters.BlockTransfers. Such a block has 2.2 to 4.3 MB, and fits in one peer message.
-const MaxBlockTransfers = 24576
+const (
+	// MaxBlockTransfers is the greatest Parameters.BlockTransfers. They have 2.2 to 4.0 MB.
+	MaxBlockTransfers = 24576
+	// MaxBlockSize bounds the blocks that a proposer builds, so that one fits in a peer message, also as a delta.
+	MaxBlockSize = 4<<20 - 64<<10
+)
 
 // Block is a header, then a count and the roster changes, then a count and the transactions. From Format1
 // on, its parts follow if it has any.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// MaxMessageSize bounds the payload of a message.
-	MaxMessageSize  = 4<<20 + 256<<10
+	MaxMessageSize  = 4 << 20
 	messageTimeSize = 8
 
 	// A peer's queue drops its oldest message when it exceeds either limit, and any message that

@@ -236,3 +236,19 @@ func BenchmarkOpenedAccounts(b *testing.B) {
 	b.ReportMetric(float64(openingTime)/chain.MaxOpenedAccounts, "ns/opening")
 	b.ReportMetric(float64(transferTime)/float64(b.N*blockSize), "ns/transfer")
 }
+
+func TestBlockOfTheLargestTransactionsFitsItsLimit(t *testing.T) {
+	s := newAccountState(t, 0)
+	s.genesis.Parameters.BlockTransfers = chain.MaxBlockTransfers
+	acceptTransfers(t, s, buildReplacement(0, 0, 0, 1))
+	passBlocks(t, s, testDepth)
+	batches := make([]chain.Batch, chain.MaxBlockTransfers/8)
+	for index := range chain.MaxBlockTransfers {
+		batch, opening := &batches[index/8], buildOpening(uint64(1+index), 0, 2)
+		opening.SenderKey = getTestKey(1)
+		batch.Transfers, batch.Verdicts = append(batch.Transfers, opening), make([]chain.Verdict, 3)
+	}
+	block, _, _ := s.BuildFromBatches(nil, chain.Header{}, nil, batches, nil)
+	require.Len(t, block.Transfers, chain.MaxBlockTransfers)
+	require.LessOrEqual(t, len(block.Bytes()), chain.MaxBlockSize)
+}

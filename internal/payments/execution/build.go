@@ -63,7 +63,11 @@ func (s *State) BuildFromBatches(parent *Result, header chain.Header, changes []
 	result.Outcomes = b.outcomes
 	result.seal(&base, &header, chain.Hash{})
 	header.Digest, header.OutcomesHash = result.Digest, chain.HashOutcomes(result.Outcomes)
-	s.setResultBlock(result, chain.NewBlock(header, applied, b.transfers, b.parts.List()...))
+	block := chain.NewBlock(header, applied, b.transfers, b.parts.List()...)
+	if len(block.Bytes()) > chain.MaxBlockSize {
+		block = chain.NewBlock(header, applied, b.transfers) // Only the parts can exceed it, and no rule reads them.
+	}
+	s.setResultBlock(result, block)
 	return result.Block, result, waiting
 }
 
