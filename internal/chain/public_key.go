@@ -3,34 +3,33 @@ package chain
 import (
 	"encoding/hex"
 	"fmt"
-	"unique"
 )
 
 // PublicKeySize is the encoded size of a PublicKey.
 const PublicKeySize = 32
 
-// PublicKey is an Ed25519 public key, or none if it is the zero value. Equal keys are ==. It is interned, so that
-// it adds only a pointer to the transfers that have none. Its text form is 64 hexadecimal digits.
+// PublicKey is an Ed25519 public key, or none if it is the zero value. Equal keys are ==. Its text form is 64 hexadecimal digits.
 type PublicKey struct {
-	handle unique.Handle[[PublicKeySize]byte]
+	// An array would add its 32 bytes to every transfer without a key.
+	encoded string
 }
 
 // NewPublicKey returns the key with this encoding, which it does not validate.
-func NewPublicKey(encoded [PublicKeySize]byte) PublicKey { return PublicKey{unique.Make(encoded)} }
+func NewPublicKey(encoded [PublicKeySize]byte) PublicKey { return PublicKey{string(encoded[:])} }
 
 // IsZero reports whether k is no key.
-func (k PublicKey) IsZero() bool { return k == PublicKey{} }
+func (k PublicKey) IsZero() bool { return k.encoded == "" }
 
 // Bytes returns the encoding of k, which is not zero.
-func (k PublicKey) Bytes() [PublicKeySize]byte { return k.handle.Value() }
+func (k PublicKey) Bytes() [PublicKeySize]byte {
+	var encoded [PublicKeySize]byte
+	copy(encoded[:], k.encoded)
+	return encoded
+}
 
 // AppendEncoded appends Bytes, or nothing if k is zero.
 func (k PublicKey) AppendEncoded(buffer []byte) []byte {
-	if k.IsZero() {
-		return buffer
-	}
-	encoded := k.Bytes()
-	return append(buffer, encoded[:]...)
+	return append(buffer, k.encoded...)
 }
 
 // String returns the text form, or "" if k is zero.
