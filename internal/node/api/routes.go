@@ -60,6 +60,10 @@ func (s *Server) buildConfig() huma.Config {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Info.Description = apiDescription
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", nameSchema)
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", Description: "Required over https, except by /healthz and /readyz."}}
+	if s.access != nil {
+		config.Security = []map[string][]string{{"token": {}}}
+	}
 	config.Transformers = []huma.Transformer{func(ctx huma.Context, _ string, body any) (any, error) {
 		switch typed := body.(type) {
 		case *apiError:

@@ -28,12 +28,17 @@ const (
 	CAFileName    = "ca.pem"
 )
 
-var errLegacy = errors.New("the credential is that of an earlier release, and has no roles: run 'snownet credential rotate' first")
+var (
+	errLegacy    = errors.New("the credential is that of an earlier release, and has no roles: run 'snownet credential rotate' first")
+	errLockedOut = errors.New("nothing was changed, because another directory may have rotated the credentials: attach its operator.json")
+)
 
 // runChange calls change, publishes the result, and reports the state after a failure too.
 func runChange(ctx context.Context, network *apply.Executor, isForced, abandonsRotation bool, change func(*session) error) (report Report, err error) {
 	err = runSession(ctx, network, nil, abandonsRotation, func(s *session) error {
-		if err := change(s); err != nil {
+		if err := s.checkNotLockedOut(); err != nil {
+			return err
+		} else if err := change(s); err != nil {
 			return err
 		}
 		err := s.publish(ctx, isForced)
@@ -80,11 +85,16 @@ func Rotate(ctx context.Context, network *apply.Executor, isForced bool) (Report
 	})
 }
 
-// beginRotation keeps a directory that a rotation has locked out from taking over the few hosts that missed it.
+// checkNotLockedOut keeps a directory that a rotation has locked out from taking over the few hosts that missed it.
+func (s *session) checkNotLockedOut() error {
+	if len(s.failures) >= len(s.states) && slices.ContainsFunc(slices.Collect(maps.Values(s.failures)), isOtherCredential) {
+		return errors.Join(plan.JoinHostFailures(s.failures), errLockedOut)
+	}
+	return nil
+}
+
 func (s *session) beginRotation() error {
-	if len(s.failures) > 0 && len(s.failures) >= len(s.states) && slices.ContainsFunc(slices.Collect(maps.Values(s.failures)), isOtherCredential) {
-		return errors.Join(plan.JoinHostFailures(s.failures), errors.New("no rotation was begun, because another directory may have rotated the credentials"))
-	} else if len(s.failures) > 0 && len(s.states) == 0 {
+	if len(s.failures) > 0 && len(s.states) == 0 {
 		return errors.Join(plan.JoinHostFailures(s.failures), errors.New("no rotation was begun, because no host answers"))
 	}
 	return s.store(s.owner.BeginRotation())
@@ -125,7 +135,7 @@ func Issue(ctx context.Context, network *apply.Executor, holder credential.Holde
 		return holder, "", plan.NewOptionError("role %q must be viewer, operator, host or client", holder.Role)
 	}
 	err := runSession(ctx, network, nil, false, func(s *session) error {
-		if err := s.checkHasRoles(); err != nil {
+		if err := cmp.Or(s.checkNotLockedOut(), s.checkHasRoles()); err != nil {
 			return err
 		}
 		holder.Name = cmp.Or(holder.Name, fmt.Sprint(holder.Role, s.owner.GetVersion()))
@@ -199,6 +209,9 @@ func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []stri
 		return nil
 	}
 	err = runSession(ctx, network, extraAddresses, false, func(s *session) error {
+		if err := s.checkNotLockedOut(); err != nil {
+			return err
+		}
 		if s.owner.IsLegacy() {
 			if err := s.beginRotation(); err != nil {
 				return err
@@ -227,7 +240,7 @@ func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []stri
 		}
 		return err
 	})
-	if err != nil && !isChanged && ctx.Err() == nil {
+	if err != nil && !isChanged && !errors.Is(err, errLockedOut) && ctx.Err() == nil {
 		network.ReportProgress("the credentials were not updated: %v", err)
 		return nil
 	}

@@ -29,8 +29,8 @@ const idleConnectionCount = 4
 var ErrOtherAPIVersion = errors.New("the agent has another API version: restart it with this snownet binary, which leaves its validators running (see docs/upgrade.md)")
 
 // ErrOtherCredential is the error for an agent whose certificate is from another authority.
-var ErrOtherCredential = errors.New("the agent has another credential. If it has missed a rotation, run 'snownet credential sync'. " +
-	"If this directory has, attach a new file from the one that rotated. Otherwise install this network's credential.pem there, and restart it")
+var ErrOtherCredential = errors.New("the agent has another credential: run 'snownet credential sync' if it has missed a rotation, " +
+	"attach a new file if this directory has, or else install this network's credential.pem there")
 
 // ParseAddress checks HOST or HOST:PORT, and returns it with a port.
 func ParseAddress(text string) (string, error) {

@@ -55,7 +55,7 @@ func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 		if err := registerCommand(); err != nil && !errors.Is(err, spec.ErrNoNetwork) {
 			return err
 		}
-		if network.CheckExists() == nil && network.CheckUpgraded() == nil {
+		if network.CheckExists() == nil && network.CheckUpgraded() == nil { // Otherwise it follows the creation or the migration.
 			if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
 				return err
 			}

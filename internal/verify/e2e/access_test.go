@@ -117,7 +117,7 @@ func TestRotationUnderLoadSurvivesAKillAndAMissingHost(t *testing.T) {
 	// The earlier operator file reaches only the host that missed the rotation, and cannot take it over.
 	agents[5].start(n, "--site", "east")
 	require.Len(t, earlier.getReport().UnreachableHosts, 5)
-	earlier.startCommand("credential rotate").expectExit(1, "no rotation was begun")
+	earlier.startCommand("credential rotate --force").expectExit(1, "nothing was changed")
 	n.runCommand("up")
 	n.waitForSettledNodes()
 	load.finishLoad()
