@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds one archive for each platform, and SHA256SUMS. An archive holds the binary (without cgo, so
-# static on Linux), the shell completions, the manual and the deployment examples.
+# static on Linux), the shell completions and the repository's files. So the manual's links work, and another
+# Go module can use the SDK from it.
 #
 # Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]    (default: dist in the repository)
 set -euo pipefail
@@ -25,8 +26,10 @@ archives=()
 for platform in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64; do
   name=snownet-$version-${platform/\//-}
   GOOS=${platform%/*} GOARCH=${platform#*/} build_binary "$work_directory/$name/snownet"
-  cp -R README.md docs deploy examples "$work_directory/completions" "$work_directory/$name"
+  git ls-files -z | tar -cf - --null -T - | tar -xf - -C "$work_directory/$name"
+  cp -R "$work_directory/completions" "$work_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$work_directory" "$name"
+  rm -rf "${work_directory:?}/$name"
   archives+=("$name.tar.gz")
 done
 
