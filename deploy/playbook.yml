@@ -25,6 +25,14 @@
         fail_msg: Set snownet_binary to the path of the binary, and snownet_site to letters, digits and . _ + -
         quiet: true
 
+    # This runs on the operator's machine, so that a private key never leaves it.
+    - name: Check the release key
+      ansible.builtin.assert:
+        that: lookup('file', snownet_release_key) is match('-----BEGIN PUBLIC KEY-----[^-]+-----END PUBLIC KEY-----\\Z')
+        fail_msg: Set snownet_release_key to the .pub file that snownet release keygen wrote
+        quiet: true
+      when: snownet_release_key is defined
+
     - name: Create the user
       ansible.builtin.user:
         name: "{{ agent_user }}"
@@ -68,10 +76,18 @@
       diff: false
       notify: Restart the agent
 
+    - name: Install the public release key
+      ansible.builtin.copy:
+        src: "{{ snownet_release_key }}"
+        dest: "{{ root }}/etc/snownet/release-key.pub"
+        mode: "0644"
+      when: snownet_release_key is defined
+      notify: Restart the agent
+
     - name: Write the agent's flags
       ansible.builtin.copy:
         content: |
-          AGENT_FLAGS={{ ('--site ' ~ snownet_site) if snownet_site is defined else '' }} {{ snownet_agent_flags | default('') }}
+          AGENT_FLAGS={{ ('--site ' ~ snownet_site) if snownet_site is defined else '' }} {{ snownet_agent_flags | default('') }}{{ ' --release-key /etc/snownet/release-key.pub' if snownet_release_key is defined else '' }}
         dest: "{{ root }}/etc/snownet/agent.env"
         mode: "0644"
       notify: Restart the agent

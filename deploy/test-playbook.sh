@@ -33,7 +33,7 @@ run_playbook() {
 start_agent() {
   local root=$work_directory/$1 flags command
   flags=$(sed -n 's/^AGENT_FLAGS=//p' "$root/etc/snownet/agent.env")
-  command=$(sed -n "s#^ExecStart=##; T; s#\(^\| \)/#\1$root/#g; s#\$AGENT_FLAGS#$flags#p" "$root/etc/systemd/system/snownet-agent.service")
+  command=$(sed -n "s#^ExecStart=##; T; s#\$AGENT_FLAGS#$flags#; s#\(^\| \)/#\1$root/#gp" "$root/etc/systemd/system/snownet-agent.service")
   rm -f "$1.json"
   $command --listen "$2" --json >"$1.json" 2>>"$1.log" &
   agent_pids[$1]=$!
@@ -48,9 +48,10 @@ start_agent() {
   echo "[snownet]"
   for host in "${hosts[@]}"; do echo "$host snownet_site=$host snownet_prefix=$work_directory/$host"; done
   printf '%s\n' "[snownet:vars]" ansible_connection=local ansible_become=false ansible_python_interpreter=auto_silent \
-    snownet_systemd=false "snownet_user=$(id -un)"
+    snownet_systemd=false "snownet_user=$(id -un)" "snownet_release_key=$work_directory/release-key.pem.pub"
 } >inventory.ini
 "$binary" init >/dev/null
+"$binary" release keygen >/dev/null
 
 run_playbook -e "snownet_binary=$binary" -e snownet_release=v1 || fail "installation: $(cat playbook.log)"
 run_playbook -e "snownet_binary=$binary" -e snownet_release=v1 || fail "repetition: $(cat playbook.log)"
@@ -58,6 +59,7 @@ run_playbook -e "snownet_binary=$binary" -e snownet_release=v1 || fail "repetiti
 echo invalid >invalid
 ! run_playbook -l east -e "snownet_binary=$work_directory/invalid" || fail "an invalid binary was installed"
 ! run_playbook -l east -e "snownet_binary=$binary" -e "snownet_credential=$work_directory/.snownet/operator.json" || fail "an invalid credential was installed"
+! run_playbook -l east -e "snownet_binary=$binary" -e "snownet_release_key=$work_directory/release-key.pem" || fail "a private key was installed"
 for host in "${hosts[@]}"; do start_agent "$host" 127.0.0.1:0; done
 printf '%s\n' "${addresses[@]}" >hosts.txt
 "$binary" up --hosts hosts.txt --nodes 3 --accounts 100 --release v1
@@ -80,5 +82,6 @@ done
 expected_hash=$(sha256sum snownet-v2 | cut -d' ' -f1)
 "$binary" release list --json | jq -e --arg hash "$expected_hash" \
   '[.releases[] | select(.name != "default") | [.name, .sha256, .node_count]] == [["v2", $hash, 3]]' >/dev/null || fail "$("$binary" release list)"
+"$binary" release push v3 "$binary"
 "$binary" transfer --from 1 --to 2 --amount 1
 echo PASS
