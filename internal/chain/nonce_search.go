@@ -9,6 +9,11 @@ import (
 // ScanPayments calls visit for each transfer of an encoded block, given one byte for each outcome, until visit returns
 // false. Only a use whose Outcome.UsesNonce is the one of its nonce. It neither hashes nor copies the transfers, so the caller must have verified a checksum of both inputs.
 func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, use NonceUse) bool) (Header, error) {
+	return scanPayments(encodedBlock, outcomes, nil, visit)
+}
+
+// scanPayments is ScanPayments for the transfers with key, or for all if that is nil. It decodes no other.
+func scanPayments(encodedBlock, outcomes []byte, key *NonceKey, visit func(index int, use NonceUse) bool) (Header, error) {
 	header, _, err := DecodeHeader(encodedBlock)
 	if err != nil {
 		return header, err
@@ -25,7 +30,7 @@ func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, use Nonce
 		return header, err
 	}
 	for index, outcome := range outcomes {
-		use, tag, fieldsOffset := NonceUse{Height: header.Height, Outcome: Outcome(outcome)}, transferTag, 0
+		tag, fieldsOffset := transferTag, 0
 		if header.Format >= Format1 && len(transactions) > 0 {
 			tag = transactionTag(transactions[0])
 			fieldsOffset = tag.getPrefixSize()
@@ -33,21 +38,25 @@ func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, use Nonce
 		if len(transactions) < fieldsOffset+TransferSize {
 			return header, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
 		}
-		if use.Payment.setFields(transactions[fieldsOffset:]); tag != transferTag {
-			use.OpenedAccount = use.Payment.applyPrefix(tag, transactions[:fieldsOffset])
+		prefix, fields := transactions[:fieldsOffset], transactions[fieldsOffset:]
+		if transactions = fields[TransferSize:]; key != nil && readNonceKey(fields) != *key {
+			continue
+		}
+		use := NonceUse{Height: header.Height, Outcome: Outcome(outcome)}
+		if use.Payment.setFields(fields); tag != transferTag {
+			use.OpenedAccount = use.Payment.applyPrefix(tag, prefix)
 		}
 		if !visit(index, use) {
 			break
 		}
-		transactions = transactions[fieldsOffset+TransferSize:]
 	}
 	return header, nil
 }
 
 // FindEncodedNonceUse returns the use of key among the inputs of ScanPayments.
 func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use NonceUse, isFound bool, err error) {
-	_, err = ScanPayments(encodedBlock, outcomes, func(_ int, scanned NonceUse) bool {
-		if isFound = scanned.Payment.NonceKey() == key && scanned.Outcome.UsesNonce(); isFound {
+	_, err = scanPayments(encodedBlock, outcomes, &key, func(_ int, scanned NonceUse) bool {
+		if isFound = scanned.Outcome.UsesNonce(); isFound {
 			use = scanned
 		}
 		return !isFound

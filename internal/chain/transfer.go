@@ -142,6 +142,11 @@ func (p *Payment) setFields(data []byte) {
 	p.Amount, p.Nonce = binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])
 }
 
+// readNonceKey returns the NonceKey of the fields that setFields reads.
+func readNonceKey(data []byte) NonceKey {
+	return NonceKey{Account: binary.BigEndian.Uint32(data), Nonce: binary.BigEndian.Uint64(data[16:])}
+}
+
 // SignedBytes returns the Ed25519 message. The vector verifier needs all to have the same length.
 //
 //	"SNT1" genesisHash(16) from(4) to(4) amount(8) nonce(8)               a transfer
