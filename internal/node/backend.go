@@ -72,18 +72,17 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	return results
 }
 
-// ListThrottled implements api.Backend.
-func (n *Node) ListThrottled(submissions []api.Submission) (indexes []int) {
+// CheckThrottle implements api.Backend.
+func (n *Node) CheckThrottle(submissions []api.Submission) (refusals []error) {
 	if d, err := n.getServingDriver(); err == nil {
+		refusals = make([]error, len(submissions))
 		d.runner.inspect(func(e *engine.Engine, _ time.Duration) {
 			for index := range submissions {
-				if e.IsThrottled(submissions[index].Transfer.Payment, submissions[index].Age) {
-					indexes = append(indexes, index)
-				}
+				refusals[index] = convertSubmitError(e.CheckThrottle(submissions[index].Transfer.Payment, submissions[index].Age), false)
 			}
 		})
 	}
-	return indexes
+	return refusals
 }
 
 func convertSubmitError(err error, wasPending bool) error {

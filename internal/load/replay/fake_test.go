@@ -234,7 +234,7 @@ func (n *fakeNetwork) ListNodes() (records []inventory.Node, err error) {
 	return records, nil
 }
 
-func (*fakeNode) ListThrottled([]api.Submission) []int { return nil }
+func (*fakeNode) CheckThrottle([]api.Submission) []error { return nil }
 
 func (n *fakeNode) Submit(submissions []api.Submission) []error {
 	n.mutex.Lock()

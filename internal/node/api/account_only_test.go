@@ -27,14 +27,12 @@ func (b refusingBackend) Submit(submissions []Submission) []error {
 	return slices.Repeat([]error{b.err}, len(submissions))
 }
 
-// ListThrottled lists every submission, if the node is full.
-func (b refusingBackend) ListThrottled(submissions []Submission) (indexes []int) {
-	for index := range submissions {
-		if b.err == ErrPoolFull { //nolint:errorlint // ErrAccountFull wraps it.
-			indexes = append(indexes, index)
-		}
+// CheckThrottle refuses every submission, if the node is full.
+func (b refusingBackend) CheckThrottle(submissions []Submission) []error {
+	if b.err != ErrPoolFull { //nolint:errorlint // ErrAccountFull wraps it.
+		return nil
 	}
-	return indexes
+	return b.Submit(submissions)
 }
 
 func (refusingBackend) FindNonceUse(ctx context.Context, _ chain.NonceKey) (chain.NonceUse, error) {

@@ -16,23 +16,27 @@ func newAcceptance(index, height uint64, epoch uint32) *client.StreamEvent {
 	return &client.StreamEvent{Index: index, Result: result, Epoch: epoch, AcceptedHeight: height + 2}
 }
 
-func TestAcceptanceLineEqualsItsJSONEncoding(t *testing.T) {
+func TestAnswerLineEqualsItsJSONEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		event := newAcceptance(rapid.Uint64Min(1).Draw(t, "index"), rapid.Uint64Min(1).Draw(t, "height"), rapid.Uint32().Draw(t, "epoch"))
+		if failure := rapid.SampledFrom([]*apiError{nil, poolFullError, accountFullError}).Draw(t, "failure"); failure != nil {
+			event.Result.Status, event.Result.Height, event.Result.Reason, event.Result.Message = client.StatusRefused, 0, failure.Code, failure.Message
+			event.RetryAfterMs, event.AccountOnly = streamRetryAfter.Milliseconds(), failure == accountFullError
+		}
 		expected, err := json.Marshal(event)
 		require.NoError(t, err)
-		require.True(t, isPlainAcceptance(event))
-		require.Equal(t, string(expected)+"\n", string(appendAcceptanceLine(nil, event)))
+		require.True(t, isPlainAnswer(event))
+		require.Equal(t, string(expected)+"\n", string(appendAnswerLine(nil, event)))
 		event.Result.Unconfirmed = true
-		require.False(t, isPlainAcceptance(event))
+		require.False(t, isPlainAnswer(event))
 	})
 }
 
 func BenchmarkAcceptanceLine(b *testing.B) {
 	event := newAcceptance(123_456, 7890, 0)
 	b.Run("append", func(b *testing.B) {
-		for line := []byte(nil); b.Loop() && isPlainAcceptance(event); {
-			line = appendAcceptanceLine(line[:0], event)
+		for line := []byte(nil); b.Loop() && isPlainAnswer(event); {
+			line = appendAnswerLine(line[:0], event)
 		}
 	})
 	b.Run("encoding/json", func(b *testing.B) {

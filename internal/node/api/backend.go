@@ -47,8 +47,8 @@ type Backend interface {
 	// the node later calls Server.PublishDecisions or PublishKeyRefusal, or publishes a State without ServesReads. After
 	// any other, the submission must have no effect.
 	Submit(submissions []Submission) []error
-	// ListThrottled returns the indexes of the submissions that Submit would refuse for now, whatever their signatures.
-	ListThrottled(submissions []Submission) []int
+	// CheckThrottle returns nothing, or for each submission the ErrPoolFull with which Submit would refuse it for now whatever its signature, or nil.
+	CheckThrottle(submissions []Submission) []error
 	// DescribePending returns one state for each payment.
 	DescribePending(payments []chain.Payment) []PendingState
 	// FindNonceUse returns the use that decides every transfer with key, and may ask peers for it.

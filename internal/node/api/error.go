@@ -65,8 +65,10 @@ func (s *Server) convertError(err error) *apiError {
 		return failure
 	}
 	switch {
+	case errors.Is(err, ErrAccountFull):
+		return new(*accountFullError)
 	case errors.Is(err, ErrPoolFull):
-		return newError(http.StatusTooManyRequests, client.CodePoolFull, "%v; send the transfer again later", err)
+		return new(*poolFullError)
 	case errors.Is(err, ErrKeyReplaced):
 		return newError(http.StatusUnprocessableEntity, client.CodeKeyReplaced, "%v, and this signature will never take effect; sign the same payment with the new key", err)
 	case errors.Is(err, ErrPruned):
@@ -105,4 +107,11 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	writer.WriteHeader(statusCode)
 	// A write fails only if the client has gone, so there is no receiver for the error.
 	_ = json.NewEncoder(writer).Encode(value)
+}
+
+// An overloaded node gives these answers by the thousand, so they are formatted once. Their messages need no escapes in JSON.
+var poolFullError, accountFullError = newPoolFullError(ErrPoolFull), newPoolFullError(ErrAccountFull)
+
+func newPoolFullError(cause error) *apiError {
+	return newError(http.StatusTooManyRequests, client.CodePoolFull, "%v; send the transfer again later", cause)
 }

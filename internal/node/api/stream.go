@@ -192,8 +192,11 @@ func (t *transferStream) refuseThrottled(waiters []*waiter) {
 	for index, w := range decoded {
 		submissions[index] = w.Submission
 	}
-	for _, index := range t.server.backend.ListThrottled(submissions) {
-		decoded[index].err, t.refusedAt = ErrPoolFull, time.Now()
+	now := time.Now()
+	for index, err := range t.server.backend.CheckThrottle(submissions) {
+		if decoded[index].err = err; err != nil {
+			t.refusedAt = now
+		}
 	}
 }
 
@@ -286,8 +289,8 @@ func (t *transferStream) writeAnswers(answers []*waiter, withHeartbeat bool) boo
 		if view.Position != t.reportedPosition {
 			event.Position, t.reportedPosition = view.Position, view.Position
 		}
-		if isPlainAcceptance(&event) {
-			lines.Write(appendAcceptanceLine(lines.AvailableBuffer(), &event))
+		if isPlainAnswer(&event) {
+			lines.Write(appendAnswerLine(lines.AvailableBuffer(), &event))
 		} else {
 			_ = json.NewEncoder(lines).Encode(event) // Neither a StreamEvent nor a bytes.Buffer can fail.
 		}

@@ -17,10 +17,10 @@ func (e *Engine) Submit(now time.Duration, transfer chain.Transfer, age time.Dur
 	return e.forwarder.Submit(&transfer, age)
 }
 
-// IsThrottled reports whether Submit would refuse payment because of congestion, so that its signature need not be
-// checked. If so, it counts as refused.
-func (e *Engine) IsThrottled(payment chain.Payment, age time.Duration) bool {
-	return e.forwarder.IsThrottled(payment, age)
+// CheckThrottle returns the error with which Submit would refuse payment because of congestion, so that its signature
+// need not be checked. It counts a refusal.
+func (e *Engine) CheckThrottle(payment chain.Payment, age time.Duration) error {
+	return e.forwarder.CheckThrottle(payment, age)
 }
 
 // ConfirmJob takes one of Output.Jobs, which the driver has run.

@@ -121,14 +121,19 @@ func (f *Forwarder) isSlow() bool {
 	return f.peers.HasQuorum() && (isLate || header.Flags.Has(chain.FlagFull))
 }
 
-// IsThrottled reports whether Submit would refuse payment because the network is congested. If so, it counts as refused.
-func (f *Forwarder) IsThrottled(payment chain.Payment, age time.Duration) bool {
-	isThrottled := !f.hasShare(payment.From, age < mempool.OverdueAge) && !f.pending.Contains(payment) &&
-		f.getNonceState(f.chain.GetTip(), payment.NonceKey()) == ledger.NonceUnused
-	if isThrottled {
-		f.noteRefusal()
+// CheckThrottle returns the error with which Submit would refuse payment because the network is congested, or nil. It counts a refusal.
+func (f *Forwarder) CheckThrottle(payment chain.Payment, age time.Duration) error {
+	isRecent, err := age < mempool.OverdueAge, ErrPoolFull
+	if f.runsAheadOfGaps(payment.NonceKey(), isRecent) {
+		err = ErrAccountFull
+	} else if f.hasShare(payment.From, isRecent) {
+		return nil
 	}
-	return isThrottled
+	if f.pending.Contains(payment) || f.getNonceState(f.chain.GetTip(), payment.NonceKey()) != ledger.NonceUnused {
+		return nil
+	}
+	f.noteRefusal()
+	return err
 }
 
 // admitSubmission reports whether the node has room for a client's transfer, and counts it if so.

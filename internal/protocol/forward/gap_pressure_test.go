@@ -22,6 +22,7 @@ func TestAccountWithManyGapsMustCloseSomeDuringABacklog(t *testing.T) {
 	h.extendChain(t, chain.FlagBacklog)
 	require.ErrorIs(t, h.Submit(newTransfer(1, nextNonce+2000), overdueAge), forward.ErrAccountFull)
 	require.ErrorIs(t, h.Submit(newTransfer(2, 2*nextNonce), 0), forward.ErrAccountFull)
+	require.ErrorIs(t, h.CheckThrottle(newTransfer(2, 2*nextNonce).Payment, 0), forward.ErrAccountFull)
 	require.NoError(t, h.Submit(newTransfer(1, nextNonce+2000), 0), "it can still be answered in time")
 	require.NoError(t, h.Submit(newTransfer(1, 100), overdueAge), "it closes a gap")
 	require.NoError(t, h.Submit(newTransfer(1, nextNonce+256), overdueAge), "it is near the next nonce")

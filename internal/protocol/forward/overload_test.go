@@ -107,9 +107,9 @@ func TestCongestedEntryNodeTakesOnlyItsWindow(t *testing.T) {
 	require.Equal(t, 1000, h.submit(1000, 1, 0), "the network is not congested")
 	h.extendChain(t, chain.FlagBacklog)
 	require.Zero(t, h.submit(10, 1, 0))
-	require.True(t, h.IsThrottled(h.newTransfer(0).Payment, 0))
-	require.False(t, h.IsThrottled(newTransfer(0, 0).Payment, 0), "it is pending")
-	require.False(t, h.IsThrottled(newTransfer(1, 0).Payment, 0), "another account")
+	require.Equal(t, forward.ErrPoolFull, h.CheckThrottle(h.newTransfer(0).Payment, 0))
+	require.NoError(t, h.CheckThrottle(newTransfer(0, 0).Payment, 0), "it is pending")
+	require.NoError(t, h.CheckThrottle(newTransfer(1, 0).Payment, 0), "another account")
 	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "the other accounts share one window")
 
 	h.Now += overdueAge

@@ -139,8 +139,8 @@ func (n *Node) publishState() {
 	})
 }
 
-// ListThrottled implements api.Backend. Only Submit refuses transfers.
-func (*Node) ListThrottled([]api.Submission) []int { return nil }
+// CheckThrottle implements api.Backend. Only Submit refuses transfers.
+func (*Node) CheckThrottle([]api.Submission) []error { return nil }
 
 // Submit implements api.Backend.
 func (n *Node) Submit(submissions []api.Submission) []error {
