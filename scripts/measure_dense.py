@@ -127,7 +127,7 @@ class Network:
             self.nodes = json.loads(self.require_command("status", "--json"))["nodes"]
             for index, node in enumerate(self.nodes if self.arguments.no_agents else []):
                 subprocess.run(["taskset", "-acp", str(cores[index % len(cores)]), str(node["pid"])], stdout=subprocess.DEVNULL, check=True)
-            for core in cores if self.arguments.steal else []:
+            for core in set(cores) if self.arguments.steal else []:
                 thief = multiprocessing.Process(target=steal_core, args=(core,))
                 thief.start()
                 cleanup.callback(thief.kill)
