@@ -18,9 +18,8 @@ const relayMemory = 2 * time.Second
 
 // busyState is what the relay's trees know of one member's load.
 type busyState struct {
-	// fullSince is 0 unless the member's latest load is liveness.FullLoad.
-	fullSince, fullUntil, highUntil time.Duration
-	isBusy, isLoaded                bool
+	fullUntil, highUntil time.Duration
+	isBusy, isLoaded     bool
 }
 
 // busyMembers are those that the relay's trees avoid.
@@ -62,11 +61,6 @@ func (v *View) updateBusyMembers() {
 	}
 	for slot := range roster.Slot(len(v.live)) {
 		state := &b.states[slot]
-		if isFull := v.GetLoad(slot) == liveness.FullLoad; isFull && state.fullSince == 0 {
-			state.fullSince, b.hasChanged = now, true
-		} else if !isFull && state.fullSince != 0 {
-			state.fullSince, b.hasChanged = 0, true
-		}
 		if load := v.GetLoad(slot); v.live[slot] && load == liveness.FullLoad {
 			state.fullUntil = now + v.step.Timing.BusyTime
 		} else if v.live[slot] && load == liveness.HighLoad && !slices.Contains(relays, v.GetMachine(slot)) {

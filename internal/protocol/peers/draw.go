@@ -23,7 +23,7 @@ func (d *Draw) Restrict(height uint64) (restricted snow.Draw) {
 	}
 	for _, span := range d.spans {
 		if span.From <= height {
-			restricted.PopulationSize = span.SampledCount
+			restricted.PopulationSize = span.LiveCount
 		}
 	}
 	restricted.Slots = slices.DeleteFunc(slices.Clone(d.Slots), func(slot roster.Slot) bool { return !d.roster.GetMember(slot).IsActive(height) })
@@ -41,11 +41,11 @@ func (v *View) drawFrom(candidates []roster.Slot, count int) []roster.Slot {
 }
 
 // GetPopulationSize returns the number of validators that rounds draw from.
-func (v *View) GetPopulationSize() int { return len(v.sampled) }
+func (v *View) GetPopulationSize() int { return len(v.population) }
 
-// DrawUniform draws up to count validators from the population.
+// DrawUniform draws up to count validators from the whole population.
 func (v *View) DrawUniform(count int) Draw {
-	return Draw{v.drawFrom(v.sampled, count), v.roster, v.spans, v.chain.GetHorizon()}
+	return Draw{v.drawFrom(v.population, count), v.roster, v.spans, v.chain.GetHorizon()}
 }
 
 // DrawStratified draws up to count validators, from each site in proportion to its size. Preferences

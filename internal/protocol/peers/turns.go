@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/relay"
 )
 
@@ -21,13 +22,19 @@ func (v *View) HasTurn(turn Turn) bool {
 	return turn.includes(slices.IndexFunc(v.topology.LocalSite, func(member relay.Member) bool { return v.IsSelf(member.Slot) }))
 }
 
-// DrawLocalTurn draws up to count peers of the node's own site that turn selects.
+// DrawLocalTurn draws up to count peers of the node's own site that turn selects. Saturated ones, which
+// would answer late, come last. Which peers are pooled does not affect the error bound.
 func (v *View) DrawLocalTurn(count int, turn Turn) []roster.Slot {
-	var candidates []roster.Slot
+	var candidates, saturated []roster.Slot
 	for rank, member := range v.topology.LocalSite {
-		if member.Live && !v.excluded.Contains(member.Slot) && turn.includes(rank) && !v.IsSelf(member.Slot) {
+		switch {
+		case !member.Live || !turn.includes(rank) || v.IsSelf(member.Slot):
+		case v.GetLoad(member.Slot) == liveness.FullLoad:
+			saturated = append(saturated, member.Slot)
+		default:
 			candidates = append(candidates, member.Slot)
 		}
 	}
-	return v.drawFrom(candidates, count)
+	drawn := v.drawFrom(candidates, count)
+	return append(drawn, v.drawFrom(saturated, count-len(drawn))...)
 }

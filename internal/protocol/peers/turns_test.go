@@ -1,6 +1,7 @@
 package peers_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/peers"
 )
@@ -42,4 +44,14 @@ func TestDrawIsEmptyAboveTheHorizon(t *testing.T) {
 	draw := v.Peers.DrawUniform(10)
 	require.Len(t, draw.Restrict(v.Chain.GetHorizon()).Slots, 10)
 	require.Zero(t, draw.Restrict(v.Chain.GetHorizon()+1), "a draw above the horizon")
+}
+
+func TestSaturatedPeersArePooledLast(t *testing.T) {
+	v, segment := parttest.NewWithID(t, 90, 1), []byte{0, 0}
+	for range 30 {
+		segment = binary.BigEndian.AppendUint16(segment, liveness.BeatIncrement+uint16(liveness.FullLoad))
+	}
+	v.Peers.MergeHeartbeats(segment)
+	require.EqualValues(t, 30, slices.Min(v.Peers.DrawLocalTurn(20, peers.Turn{Stride: 1})))
+	require.Len(t, v.Peers.DrawLocalTurn(25, peers.Turn{Stride: 1}), 25)
 }

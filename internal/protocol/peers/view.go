@@ -20,8 +20,6 @@ import (
 type Span struct {
 	roster.Span
 	LiveCount int
-	// SampledCount of those are drawn by rounds.
-	SampledCount int
 }
 
 // View is one validator's view of the roster. What its methods return is read-only.
@@ -54,9 +52,6 @@ type View struct {
 	// population is what rounds draw from, localPopulation its part in this site without the node
 	// itself, and suspects the rest of the undecided heights' members. bySite is population in site order.
 	population, localPopulation, suspects, bySite []roster.Slot
-	// sampled is the population without excluded.
-	sampled  []roster.Slot
-	excluded snow.Set
 	// spans starts at the first undecided height. Draws keep it, so it is replaced, never modified.
 	spans              []Span
 	hasQuorum          bool
@@ -190,10 +185,8 @@ func (v *View) Refresh() {
 	if v.isStale || len(v.spans) > 1 && v.spans[1].From <= v.chain.GetRoot().Height+1 {
 		v.isStale, v.roles.isStale = false, true
 		v.rebuildPopulation()
-		v.rebuildSampled()
 		v.rebuildSites()
 	} else if v.busy.hasChanged {
-		v.rebuildSampled()
 		v.rebuildSites()
 	}
 	v.refreshRoles()

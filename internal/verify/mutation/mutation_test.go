@@ -49,12 +49,12 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		"sampling only reachable peers as if they were all", "protocol/peers/draw.go",
-		"restricted.PopulationSize = span.SampledCount", "restricted.PopulationSize = 4 * span.Size",
+		"restricted.PopulationSize = span.LiveCount", "restricted.PopulationSize = 4 * span.Size",
 		"verify/sim", "TestBackersJustBelowAQuorumWaitForASlowDisk", "without a quorum of durable",
 	},
 	{
 		"overstating the population of a draw for direct evidence", "protocol/peers/draw.go",
-		"restricted.PopulationSize = span.SampledCount", "restricted.PopulationSize = 4 * span.Size",
+		"restricted.PopulationSize = span.LiveCount", "restricted.PopulationSize = 4 * span.Size",
 		"protocol/peers", "TestDrawsAreNoEvidenceForLessThanAQuorum", "without a quorum of backers",
 	},
 	{

@@ -103,11 +103,6 @@ var evidenceBugs = []plantedBug{
 // staggerBugs each break a rule of early and staggered rounds.
 var staggerBugs = []plantedBug{
 	{
-		"stagger: counting the excluded members in the population", "protocol/peers/excluded.go",
-		"v.spans[i].SampledCount--", "_ = i",
-		"protocol/peers", "TestDrawsLeaveOutTheLongestSaturatedTenth", "the population of the draw",
-	},
-	{
 		"stagger: asking other peers after an early round has expired", "protocol/poll/early.go",
 		"slots: early.draw.Slots,", "slots: p.peers.DrawUniform(len(early.draw.Slots)).Slots,",
 		"protocol/poll", "TestLateBlockIsAskedOfTheSamePeers", "a second draw",
