@@ -37,7 +37,10 @@ func (p *Pool) isAsLateAsOthers(entry *submission, now time.Duration) bool {
 	if entry.timeoutCount > 0 || !entry.holder.isHealthy() || len(p.timers) < minDeferringCount || p.recentLatency.weight == 0 {
 		return false
 	}
-	return now-entry.lastSentAt < time.Duration(latencyFactor*p.recentLatency.sum/p.recentLatency.weight) && now-entry.createdAt < maxDeferredAge
+	// One that has missed the last block before a gap looks overtaken. A later one may use the budget, to try other sites.
+	awaitsNextBlock := now-p.lastDecidedAt > 2*latencyLifetime && entry.lastSentAt <= p.lastDecidedSend
+	isUsual := now-entry.lastSentAt < time.Duration(latencyFactor*p.recentLatency.sum/p.recentLatency.weight)
+	return (awaitsNextBlock || isUsual) && now-entry.createdAt < maxDeferredAge
 }
 
 // nodeShares keeps a Pool from concentrating its load on a few nodes. A rise of the whole network's latency suspends nearly all.

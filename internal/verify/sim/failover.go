@@ -202,6 +202,9 @@ func (c *Cluster) resendIfOverdue(r *request) {
 	}
 	if r.resendCount == 0 && len(c.clients.open) >= minDeferringCount && f.latencyWeight > 0 && c.now-r.sentAt < maxDeferredAge {
 		timeout = max(timeout, time.Duration(latencyFactor*f.latencySum/f.latencyWeight))
+		if c.now-f.lastDecidedAt > 2*latencyLifetime && r.lastSentAt <= f.lastDecidedSend {
+			timeout = maxDeferredAge
+		}
 	}
 	if !hasFailed && c.now-r.lastSentAt < timeout {
 		return
