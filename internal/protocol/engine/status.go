@@ -148,10 +148,10 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	return status
 }
 
-// isBusy reports whether the node has less spare CPU than most, or has lately trailed its peers' decisions.
+// isBusy reports whether the node has less spare CPU than most, has a poor link, or has lately trailed its peers' decisions.
 func (e *Engine) isBusy(now time.Duration) bool {
 	self, slot := e.peers.GetSelf()
-	return self != nil && e.peers.IsBusy(slot) || e.gates.HasTrailed(now)
+	return self != nil && e.peers.IsBusy(slot) || e.peers.HasPoorLink() || e.gates.HasTrailed(now)
 }
 
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.

@@ -9,7 +9,7 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-// A validator behind a slow link answers, so nobody suspects it, and each of its roles delays others until a timeout.
+// A validator behind a slow or lossy link answers, so nobody suspects it, and each of its roles delays others until a timeout.
 // It can tell by itself, since even its nearest peer answers late. It then publishes that it is degraded, and its peers
 // route around it as around a suspect. But it still gets the blocks, and is not evicted. journal/degraded-links.md has the measurements.
 const (
@@ -17,6 +17,9 @@ const (
 	maxDegradedShare = 0.3
 	// A verdict rests on at least minSlowAnswerCount answers.
 	minSlowAnswerCount = 3
+	// A link is lossy from a loss of minLossyShare of the queries, which silent peers cause only until they are suspected,
+	// and until the loss falls below half of that. It counts as degraded after lossyTime.
+	minLossyShare, lossyTime = 0.25, time.Second
 )
 
 // ownLink describes the answers since the last fast one. Load rarely delays all answers, so this measures the link.
@@ -48,6 +51,22 @@ func (v *View) noteOwnLink(peer chain.ValidatorID, roundTrip time.Duration) {
 	// The answers that have waited out a pause of this process arrive together.
 	l.isDegraded = l.hasLocalAnswer && l.slowCount >= minSlowAnswerCount && now-l.firstSlowAt >= threshold/2 && now-l.fastAt >= 2*threshold &&
 		(l.isDegraded || v.table.GetOwnLoad() < liveness.FullLoad) // On a saturated core, the delay is its own.
+}
+
+// updateOwnLoss reports whether the node's link has been lossy for lossyTime.
+func (v *View) updateOwnLoss() (isDegraded bool) {
+	switch share := v.GetLossShare(); {
+	case share < minLossyShare/2 || !v.hasQuorum || v.GetQuorumTime() < lossyTime || v.table.GetOwnLoad() == liveness.FullLoad:
+		v.lossySince = 0
+	case share >= minLossyShare && v.lossySince == 0:
+		v.lossySince = v.step.Now
+	}
+	return v.lossySince != 0 && v.step.Now-v.lossySince >= lossyTime
+}
+
+// HasPoorLink reports whether the node's own link is slow, or has been lossy for half of lossyTime.
+func (v *View) HasPoorLink() bool {
+	return v.ownLink.isDegraded || v.lossySince != 0 && v.step.Now-v.lossySince >= lossyTime/2
 }
 
 // GetDegradedRoundTrip returns the node's latest round trip if its peers avoid it as degraded, and otherwise 0.

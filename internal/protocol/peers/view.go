@@ -29,6 +29,8 @@ type View struct {
 	*Delays
 	roundTripLimit roundTripLimit
 	ownLink        ownLink
+	// lossySince is when the own link became lossy, or 0.
+	lossySince time.Duration
 
 	// roster is the one that the arrays below are indexed by.
 	roster *roster.Roster
@@ -169,7 +171,7 @@ func (v *View) KeepSelfLive() {
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {
 	if v.self != nil && isFit {
-		v.table.SetOwnDegraded(v.ownLink.isDegraded)
+		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded)
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}
 	// Rounds follow the blocks, so a heartbeat may need an interval and a round trip, however many queries this node sends.

@@ -29,6 +29,11 @@ var takeoverBugs = []plantedBug{
 		"verify/sim", "TestRolesAndClientsAvoidLoadedMachines", "a loaded collector",
 	},
 	{
+		"degraded: no flag for a lossy link", "protocol/peers/degraded.go",
+		"return v.lossySince != 0 && v.step.Now-v.lossySince >= lossyTime\n", "return false\n",
+		"verify/sim", "TestLossyFifthIsAvoidedUntilItsLossEnds", "live validators",
+	},
+	{
 		"pool: leaving a straggler's transfers with it in a late network", "../client/timeouts.go",
 		"(!p.isOverloaded() || p.areMostHealthy)", "!p.isOverloaded()",
 		"../client", "TestTransfersLeaveAStragglerInALateNetwork", "Should be zero",

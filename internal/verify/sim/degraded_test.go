@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,25 @@ func TestSlowFifthIsAvoidedButKeepsUpAndStaysInTheRoster(t *testing.T) {
 	}
 	c.endSicknesses()
 	c.runFor(time.Second)
+	c.requireLiveCount(t, 15)
+	require.NoError(t, c.findLateTransfer(t, 0))
+}
+
+func TestLossyFifthIsAvoidedUntilItsLossEnds(t *testing.T) {
+	t.Parallel()
+	c := startOnReferenceMachines(t, 1, 1)
+	lossy := c.listBestRanked(3)
+	for _, n := range lossy {
+		n.sickness.loss = 0.25
+	}
+	c.runFor(4 * time.Second)
+	for _, n := range c.nodes {
+		isLossy := slices.Contains(lossy, n)
+		require.Equal(t, isLossy, n.status.IsBusy, n.name)
+		require.True(t, isLossy || n.status.LiveCount == 12, "%s counts %d live validators", n.name, n.status.LiveCount)
+	}
+	c.endSicknesses()
+	c.runFor(3 * time.Second)
 	c.requireLiveCount(t, 15)
 	require.NoError(t, c.findLateTransfer(t, 0))
 }
