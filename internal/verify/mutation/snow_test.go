@@ -137,7 +137,7 @@ var staggerBugs = []plantedBug{
 	},
 	{
 		"stagger: pooling the validator's own tally", "protocol/peers/turns.go",
-		" && !v.IsSelf(member.Slot) {", " {",
+		" || v.IsSelf(member.Slot):", ":",
 		"protocol/peers", "TestTurnsDivideEachSiteEvenly", "the other samplers",
 	},
 	{
