@@ -21,8 +21,8 @@ import (
 // multiple of checkPeriod. Goroutines race for those numbers.
 func newLenientBug(checkPeriod int) plantedBug {
 	return plantedBug{
-		file: "payments/signature/verifier.go", correct: "return &Verifier{selectImplementation(genesisHash, accounts)}\n}",
-		wrong: fmt.Sprintf(`return &Verifier{&lenient{real: selectImplementation(genesisHash, accounts)}} }
+		file: "payments/signature/verifier.go", correct: "return &Verifier{selectImplementation(genesisHash, accounts), accounts}\n}",
+		wrong: fmt.Sprintf(`return &Verifier{&lenient{real: selectImplementation(genesisHash, accounts)}, accounts} }
 			type lenient struct { real implementation; callCount int }
 			func (l *lenient) verifyAll(transfers []chain.Transfer) bool { return len(l.findInvalid(transfers)) == 0 }
 			func (l *lenient) findInvalid(transfers []chain.Transfer) []int {
