@@ -88,8 +88,11 @@ func checkRollbackIsRefused(t *testing.T, release uint8) {
 	for _, line := range []string{"up", "recover --yes --force", "fault wipe --all", "down --delete"} {
 		startProgram(n.ctx, t, releasePath, append(strings.Fields(line), "--dir", n.directory)...).expectExit(1, "network.json has format version 2")
 	}
+	// A host keeps its earlier credential file, with which the earlier release gets as far as the data directory.
+	credentialDirectory := t.TempDir()
+	startProgram(n.ctx, t, releasePath, "init", "--dir", credentialDirectory).expectExit(0)
 	for name := range strings.FieldsSeq(storedNodeNames) {
-		n.startStoredNode(releasePath, name).expectExit(1, "has format version 2")
+		n.startStoredNode(releasePath, name, credentialDirectory).expectExit(1, "has format version 2")
 		record, err := statefile.ReadJSON[struct{ Version int }](filepath.Join(n.directory, "nodes", name, "record.json"))
 		require.NoError(t, err)
 		require.Equal(t, 2, record.Version, "an older agent refuses this version")

@@ -128,7 +128,7 @@ func TestHandStartedNodesMigrateTheirOwnData(t *testing.T) {
 	n := newNetwork(t)
 	rows := n.extractStoredNetwork(2)
 	for name := range strings.FieldsSeq(storedNodeNames) {
-		process := n.startStoredNode(binaryPath, name)
+		process := n.startStoredNode(binaryPath, name, n.directory)
 		defer func() { process.sendSignal(syscall.SIGTERM).expectExit(0) }()
 	}
 	config, err := statefile.ReadJSON[nodeconfig.Config](filepath.Join(n.directory, "nodes/n0/node.json"))
@@ -146,11 +146,11 @@ func TestHandStartedNodesMigrateTheirOwnData(t *testing.T) {
 }
 
 // startStoredNode runs a stored node without a host. Its configuration may have the paths of the machine that stored it.
-func (n *testNetwork) startStoredNode(programPath, name string) *command {
+func (n *testNetwork) startStoredNode(programPath, name, credentialDirectory string) *command {
 	nodeDirectory := filepath.Join(n.directory, "nodes", name)
 	return startProgram(n.ctx, n.t, programPath, "node", "--config", filepath.Join(nodeDirectory, "node.json"), "--control-file=", "--log-file=",
 		"--data-directory", filepath.Join(nodeDirectory, "data"), "--genesis-directory", filepath.Join(n.directory, "genesis"),
-		"--credential-file", filepath.Join(n.directory, "credential.pem"))
+		"--credential-file", filepath.Join(credentialDirectory, "credential.pem"))
 }
 
 func checkStoredNetwork(t *testing.T, release uint8) {
