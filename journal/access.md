@@ -22,13 +22,16 @@ were HMACs under the datagram secret, which every host has. They are now an oper
 | Clients after a rotation? | The old API authority cross-signs the new one, and tokens are stored as hashes, so neither changes | Replacing them is an outage for every customer |
 | Is API TLS a node's setting? | It is in the policy, so a node that was started by hand cannot forget it | |
 
+One guess was wrong. The check that keeps a locked-out directory from taking over the hosts that missed a rotation first covered only the beginning of one.
+Two concurrent rotations showed that the loser keeps an unfinished rotation, which `--force` would have completed. The check now precedes every change.
+
 ## Costs
 
 A peer handshake still verifies one certificate and one signature on each side. The role and the revocation are a map look-up on the verified chain.
 `BenchmarkPeerHandshake`, both ends on one Xeon core, three runs: 564 to 579 µs with the old certificate and checks, 574 to 590 µs with roles, and 566 to 572 µs with
 roles during a rotation. The difference is within the spread. A datagram costs a second MAC only during a rotation, from a peer that is one version apart, or if it is forged.
 
-docs/access.md has the latencies during rotations. They are single runs with 24 validators. Nothing was measured on real machines, where the 4 s of reconnections matter most.
+docs/access.md has the latencies during rotations. An earlier run with 60 validators is left out, because a port conflict had left the host that it killed without nodes. Its slowest transfer, during the revocation, took 286 ms. Nothing was measured on real machines, where the 4 s of reconnections matter most.
 
 ## Pushing a release
 

@@ -21,8 +21,8 @@ from pathlib import Path
 from typing import Any
 
 FIRST_AGENT_PORT = 7400
-FIRST_NODE_PORT = 10000
-PORTS_PER_HOST = 20
+FIRST_NODE_PORT = 16000
+PORTS_PER_HOST = 100
 PROXY_PORT = 7399
 
 
@@ -70,7 +70,7 @@ class Fleet:
             self.stop_agent(index)
         # A revoked host does not take the operator's `down`.
         for path in self.directory.glob("host*/nodes/*/record.json"):
-            pid = json.loads(path.read_text())["process"]["pid"]
+            pid = json.loads(path.read_text()).get("process", {}).get("pid")
             if os.path.exists(f"/proc/{pid}") and str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
                 os.kill(pid, signal.SIGKILL)
         shutil.rmtree(self.directory)
@@ -92,7 +92,9 @@ def measure_rotation(fleet: Fleet, options: argparse.Namespace) -> None:
     fleet.run_command("credential issue --role host --name lost --output host1.pem")
     for index in range(6):
         fleet.start_agent(index)
-    fleet.run_command(f"up --hosts hosts.txt --nodes 24 --sites 3 --api-tls={options.api_tls}")
+    report = fleet.run_command(f"up --hosts hosts.txt --nodes {options.node_count} --sites 3 --api-tls={options.api_tls}")
+    if len({node["host"] for node in report["nodes"]}) < len(fleet.agents):
+        raise RuntimeError("a host got no node")
 
     def change_nothing() -> None:
         pass
@@ -192,6 +194,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--api-tls", action="store_true")
     parser.add_argument("--rate", type=int, default=5000, help="transfers a second, for rotation")
+    parser.add_argument("--node-count", type=int, default=24, help="for rotation")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--release", type=Path, help="the binary for push (default: BINARY)")
     parser.add_argument("--host-count", type=int, default=150, help="for push")
