@@ -58,7 +58,7 @@ Decoding thus costs a validator about 0.01 µs more for each transfer, of 3.3 µ
 
 Each part fits the format without another switch mechanism.
 
-- **Other transactions** take the unassigned tags: opening an account, replacing a key, placing, settling and releasing a hold, and a group, which is a count and that many
+- **Other transactions** take the unassigned tags: opening an account and replacing a key ([since built](opening-accounts.md)), placing, settling and releasing a hold, and a group, which is a count and that many
   tagged members. Each begins with `from` and `nonce`, so the pools and the nonce index need no other key. Each signs its own four-byte tag, 8 bytes of the genesis hash and the
   SHA-256 of its fields, which is 44 bytes again. A member of a group also hashes the group, so that it cannot be sent alone.
 - **The block limit** belongs in the state, with a change kind, since an existing genesis cannot gain a parameter. The decoder keeps a fixed ceiling below 65,535, the width of a delta's

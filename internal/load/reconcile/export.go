@@ -34,10 +34,14 @@ func ExportBalances(ctx context.Context, ledger *ledgerclient.Client, mapping *c
 		return ExportSummary{}, err
 	}
 	return ExportSummary{path, uint64(len(balances)), height}, tabular.ReplaceFile(path, func(records *csv.Writer) error {
-		_ = records.Write([]string{"account", "balance", "name", "decimal_balance", "public_key"}) // ReplaceFile reports any failed write.
+		header := []string{"account", "balance", "name", "decimal_balance"}
+		if len(publicKeys) > 0 {
+			header = append(header, "public_key")
+		}
+		_ = records.Write(header) // ReplaceFile reports any failed write.
 		for index, balance := range balances {
 			account := uint32(index)
-			_ = records.Write([]string{formatInteger(account), formatInteger(balance), tabular.EscapeText(mapping.GetName(account)), mapping.FormatAmount(balance), publicKeys[account].String()})
+			_ = records.Write([]string{formatInteger(account), formatInteger(balance), tabular.EscapeText(mapping.GetName(account)), mapping.FormatAmount(balance), publicKeys[account].String()}[:len(header)])
 		}
 		return nil
 	})

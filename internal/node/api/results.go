@@ -47,11 +47,13 @@ func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError
 // buildPendingResult returns the result for a payment that no block up to height has decided.
 func (s *Server) buildPendingResult(payment chain.Payment, state PendingState, height uint64) client.Result {
 	result := client.Result{ID: payment.FormatID(s.genesis.Hash), Status: client.StatusPending, AcceptedHeight: height}
-	if state == AwaitingNonces {
+	switch state {
+	case NotPending, Pending:
+	case AwaitingNonces:
 		result.Reason = client.ReasonAwaitingNonces
 		result.Message = fmt.Sprintf("nonce %d would open another gap in the nonces of account %d, which has its %d guaranteed gaps and can borrow no more; "+
 			"the transfer goes ahead once nonce %d is used, or once it gets a gap that the account has closed", payment.Nonce, payment.From, ledger.GuaranteedGaps, payment.Nonce-1)
-	} else if state == AwaitingKey {
+	case AwaitingKey:
 		result.Reason = client.ReasonAwaitingKey
 		result.Message = fmt.Sprintf("the new key of account %d comes into force %d blocks after the block that set it; the transfer then goes ahead", payment.From, s.genesis.Parameters.Depth)
 	}

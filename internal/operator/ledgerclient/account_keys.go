@@ -37,7 +37,11 @@ func (r *Reader) ListAccountChanges(ctx context.Context, filter client.AccountCh
 	for page := (client.AccountChangePage{HasMore: true}); page.HasMore; changes = append(changes, page.Changes...) {
 		next := page.Next
 		page, err = readWithFailover(ctx, r, 0, func(ctx context.Context, node *client.Client) (client.AccountChangePage, error) {
-			return node.GetAccountChanges(ctx, filter, next)
+			page, err := node.GetAccountChanges(ctx, filter, next)
+			if client.HasCode(err, client.CodeNotFound) {
+				return client.AccountChangePage{}, nil // A release without the path has no account changes.
+			}
+			return page, err
 		})
 		if err != nil {
 			return nil, fmt.Errorf("list the account changes: %w", err)

@@ -128,7 +128,9 @@ func (a *auditor) checkKeyTable(ctx context.Context, node *auditedNode) error {
 	k, lastHeight := &a.reference.model.keys, a.reference.replayedHeight
 	remaining := k.changes
 	for listed, err := range node.api.WithMinHeight(lastHeight).ListAccountChanges(ctx, client.AccountChangeFilter{}) {
-		if err != nil {
+		if client.HasCode(err, client.CodeNotFound) {
+			break // A release without the path has no account changes.
+		} else if err != nil {
 			return err
 		} else if listed.ID = ""; listed.Height <= k.forgottenHeight || listed.Height > lastHeight {
 			continue

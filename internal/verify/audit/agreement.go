@@ -184,7 +184,7 @@ func (a *auditor) checkAccountTable(ctx context.Context, node *auditedNode) erro
 		node.updateView(func(view *nodeView) { view.height = max(view.height, page.AcceptedHeight) })
 		a.extendReference(ctx, page.AcceptedHeight)
 		sum.addPage(page.AcceptedHeight)
-		if count = page.AccountCount; a.reference.replayedFrom <= page.AcceptedHeight+1 && page.AcceptedHeight <= a.reference.replayedHeight {
+		if count = max(page.AccountCount, a.genesis.AccountCount); a.reference.replayedFrom <= page.AcceptedHeight+1 && page.AcceptedHeight <= a.reference.replayedHeight {
 			count = a.reference.model.adoptAccountCount(page.AcceptedHeight, count)
 		}
 		if expectedCount := min(accountPageSize, count-from); len(page.Balances) != expectedCount || len(page.NextNonces) != expectedCount {
