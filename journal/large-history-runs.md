@@ -32,6 +32,7 @@ In two of them the slowest transfer exceeded 2 s, with 2.4 s at most. The genera
 | 12 objects lost from both | 156; 188 | 221 refused with 503, 2 right |
 
 `status` named the store and counted each object as repaired within its phase. After the last phase `audit` failed and named the store.
+A second run, with phases of 10 s, had p99s of 151 to 155 ms. Its audit passed once the objects were put back, and none of 81 outputs and logs had the secret.
 
 ## A control group of 4 GiB
 
@@ -74,7 +75,11 @@ A table with wider digits and secret indexes would be twice as fast again, and w
 The statements of four accounts, with 17 to 30,973 transfers, equalled a scan of all 500,800 blocks. A page took 7 to 17 ms, and at most 27. The archive node held 1,612 MiB, of which the index took 1,014.
 `up` with 30,000,000 accounts took 19 s.
 
-The audit passed, but took 282 s, since a node encodes one stream on one thread. It now reads four.
+The audit passed, but took 282 s, since a node encodes one stream on one thread. It now reads four: 15 million transfers on eight cores took 7.5 and 8.1 s instead of 16.5 and 16.2,
+and 100 million on 32 cores took 46 s. That machine's host was busy, and `generate` made only 1.04 million a second on it.
+
+`audit --results` parsed its file once for each of about eight passes, and now scans a binary copy. With both changes, 2,100,000 rows on a chain of 53 million took 129 s instead of 163, while other work shared the cores.
+Most of the rest is the replay, and reading all decisions again for each 2,097,152 rows.
 
 ## The index of uniform accounts
 
