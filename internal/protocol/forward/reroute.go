@@ -25,21 +25,29 @@ func (f *Forwarder) followProposers() {
 		f.proposers = append(f.proposers, f.peers.GetID(slot))
 	}
 	f.dropStreams(f.peers.GetNextRoles())
+	// On saturated machines a slow racer drops out and returns again and again, while the others take turns.
+	isKeptRacer := func(id chain.ValidatorID) bool {
+		return len(f.proposers) > 1 && f.peers.IsSaturated() && id != f.step.Self.ID && slices.Contains(f.proposers, id)
+	}
 	f.resealBatches(func(batch *sealedBatch) bool {
-		return len(f.proposers) != 1 || batch.to != f.proposers[0] || batch.to == f.step.Self.ID || f.step.Now-batch.sentAt > mempool.OverdueAge/2
+		isKept := len(f.proposers) == 1 && batch.to == f.proposers[0] && batch.to != f.step.Self.ID && f.step.Now-batch.sentAt <= mempool.OverdueAge/2
+		return !isKept && !isKeptRacer(batch.to)
 	})
 	isDelivered := map[uint64]bool{}
 	for _, batch := range l.reusable {
 		isDelivered[batch.id], isDelivered[batch.stamp] = true, true
 	}
 	l.unacked = slices.DeleteFunc(l.unacked, func(sent packet) bool {
-		if !isDelivered[sent.stamp] {
+		isLost := !isDelivered[sent.stamp] && !isKeptRacer(sent.to)
+		if isLost {
 			f.abandonPacket(sent)
 		}
-		return !isDelivered[sent.stamp]
+		return isLost
 	})
 	l.unackedSince, l.recentAt, l.overdueAt, l.nextSendAt = 0, 0, 0, 0
-	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool { return !isSealed(route) && !isDelivered[route.BatchID] }) // A sealed batch takes the new route.
+	f.requeuePool(f.chain.GetTip(), func(route *mempool.Route) bool {
+		return !isSealed(route) && !isDelivered[route.BatchID] && !isKeptRacer(route.To) // A sealed batch takes the new route.
+	})
 	f.relayBatches()
 	f.batches.restartWaits(f.step.Now)
 }

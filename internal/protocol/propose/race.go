@@ -117,5 +117,9 @@ func (p *Proposer) yieldsToBetterRacer(parent *consensus.Node) bool {
 	}
 	busyAt, _ := p.getRacingTimes(parent)
 	betterCount := p.getPosition(parent.Height+1) - snow.StarvedPosition - 1
-	return betterCount > 0 && !p.step.AwaitDeadline(busyAt+time.Duration(betterCount)*proposer.RacingInterval)
+	turnTime := proposer.RacingInterval
+	if p.peers.IsSaturated() && parent.GetHeader().Flags.Has(chain.FlagBacklog) {
+		turnTime += min(p.chain.GetDecisionTime(), p.step.Timing.MaxBlockInterval) // The better racer is slow too, and a rival would double the work.
+	}
+	return betterCount > 0 && !p.step.AwaitDeadline(busyAt+time.Duration(betterCount)*turnTime)
 }

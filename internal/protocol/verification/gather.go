@@ -108,8 +108,9 @@ func (v *Verifier) NoteArrival(batch chain.Batch) (needsVerdicts bool) {
 	if v.authority == nil || len(batch.Verdicts) >= verdict.RequiredMachines {
 		return false
 	}
-	if _, isLimited := v.GetPlainAllowance(); isLimited {
-		return true
+	if v.peers.IsSaturated() {
+		_, isLimited := v.GetPlainAllowance()
+		return isLimited
 	}
 	if len(batch.Verdicts) == 0 {
 		v.plainRate.addTransfers(v.step, float64(len(batch.Transfers)))

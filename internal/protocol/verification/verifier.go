@@ -57,8 +57,11 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View, autho
 	return v
 }
 
-// IsOverBudget reports whether new batches get verdicts, if the roster has enough machines.
-func (v *Verifier) IsOverBudget() bool { return v.blockRate.isOver || v.batchRate.isOver }
+// IsOverBudget reports whether new batches get verdicts, if the roster has enough machines. The node's own
+// batches only predict the chain's rate, which saturated machines may keep within the budget. Nobody would then use the verdicts.
+func (v *Verifier) IsOverBudget() bool {
+	return v.blockRate.isOver || v.batchRate.isOver && !v.peers.IsSaturated()
+}
 
 // NoteChanges measures the chain's rate.
 func (v *Verifier) NoteChanges(changes *consensus.Changes) {
