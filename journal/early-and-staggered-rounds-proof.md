@@ -1,7 +1,7 @@
 # The error bound of early and staggered rounds
 
 **Problem.** Two changes make the [pooled test](../docs/consensus.md#the-pooled-test) faster and cheaper. An *early* round is drawn before its block exists.
-A *staggered* round is one draw for up to four heights, and a validator with a waiting client pools only peers whose turn it is, possibly without a draw of its own.
+A *staggered* round is one draw for up to five heights, and a validator with a waiting client pools only peers whose turn it is, possibly without a draw of its own.
 The argument so far assumed a fresh draw for each height, made after the block had arrived. This entry proves the same bound without that.
 
 ## Statement

@@ -163,3 +163,28 @@ So the package's own code is about a twentieth, and only sending fewer packets h
 Gossip was the one source of packets in this package. A node that is being polled, and has learned nothing for 10 s, now starts a round every 4 s. In
 `BenchmarkGossip` (2,000 simulated nodes, one run each), that cut the packets that a node sends and receives from 4.0 to 0.9 a second. A new address
 reached all nodes in 2.1 s against 2.5 s, which is within the noise, because a change spreads by push. A node that is not polled keeps the old rate, or it would count as isolated between two rounds.
+
+## The gossip as built
+
+Once a second, a node sends a 512-byte digest of its records to one peer, which answers with the records
+that are missing: while records are being replaced, as in a rolling restart, mostly with those of the last 2 s. For 2 s after a change it does so every 200 ms and includes the change. A node that is being polled slows down to every 4 s once
+nothing has changed for 10 s. Each datagram
+also carries a keyed hash of its sender's published address. A source address that matches it becomes the route at once, so a reply need not wait for gossip.
+
+In the record of an absent peer, the age is 2^31 ms plus the duration of the absence.
+
+## Measured cost
+
+On a shared 32-core AMD EPYC virtual machine, over loopback.
+
+| Figure | Value | `go test ./internal/node/p2p -run '^$' -bench …` |
+| --- | --- | --- |
+| Computing and checking the MAC of a full datagram | 2.7 µs, no allocation | `AuthenticateDatagram` |
+| A 400 KiB block, both ends | 1.0 ms of CPU | `RelayBlock` |
+| A call on a new stream, both ends | 1.9 ms of CPU | `CallOnNewStream` |
+| 2,000 simulated nodes (50 ms round trip, 1% loss) all know each other | 3.9 s | `Gossip` |
+| All of them know a node's new address | 2.1 s | `Gossip` |
+| All of them have each other's new records after a restart of all | 3.7 s, and 570 packets a node | `RestartGossip` |
+| Gossip packets a node sends plus receives each second | 0.9 on average and 1.5 at most while it is polled; 20 with a restart every second | `Gossip` |
+
+`PacedPolls` reports the CPU time per datagram at 400 queries a second, which is mostly the cost of waking threads.
