@@ -53,7 +53,9 @@ func (p *Proposer) getIntervalMs(parent *consensus.Node) uint16 {
 		// Blocks keep half of their limit free, for bursts and for a backlog.
 		transferTime := float64(interval) / float64(len(parent.Block.Transfers)+1)
 		maxTarget = max(time.Duration(transferTime*float64(p.step.Parameters.BlockTransfers/2)), minInterval)
-		target = min(target, max(time.Duration(transferTime*amortizingSize), p.step.Timing.LoadedBlockInterval, minInterval))
+		if p.step.Parameters.Proposers == 1 { // A height of a race has a far greater fixed cost.
+			target = min(target, max(time.Duration(transferTime*amortizingSize), p.step.Timing.LoadedBlockInterval))
+		}
 	}
 	return uint16(min(max((3*interval+target)/4, p.getIntervalForCPU(interval)), (3*interval+maxTarget)/4).Milliseconds())
 }
