@@ -55,10 +55,7 @@ func (a *auditor) compareNodes(ctx context.Context) {
 		}
 		status := view.status
 		a.recordDisagreement(node, status)
-		for _, forgery := range status.Forgeries {
-			a.findings.recordViolation(checkForgery, node.getLocation(forgery.Height),
-				"%s finds the signature of transfer %s in block %d invalid, although three machines found it valid", node.Name, forgery.TransferID, forgery.Height)
-		}
+		a.recordForgeries(node, status)
 		if status.Health == client.HealthDiverged {
 			node.forked = true
 			a.findings.recordViolation(checkDivergence, node.getLocation(status.AcceptedHeight), "%s reports that it has diverged at height %d: %s", node.Name, status.AcceptedHeight, status.Reason)

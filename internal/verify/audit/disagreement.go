@@ -26,6 +26,17 @@ func (a *auditor) recordDisagreement(node *auditedNode, status client.Status) {
 	}
 }
 
+// recordForgeries reports each forgery unless the chain is known to have another block at its height. A minority on a
+// faulty release issues verdicts on forgeries too, and the others reject those blocks.
+func (a *auditor) recordForgeries(node *auditedNode, status client.Status) {
+	for _, forgery := range status.Forgeries {
+		if acceptedID, isKnown := a.reference.getBlockID(forgery.Height); !isKnown || acceptedID == forgery.BlockID {
+			a.findings.recordViolation(checkForgery, node.getLocation(forgery.Height),
+				"%s finds the signature of transfer %s in block %d invalid, although three machines found it valid", node.Name, forgery.TransferID, forgery.Height)
+		}
+	}
+}
+
 // listDisputedSpans returns, for each height at which the audit or a command saw a disagreement, a span
 // that encloses the stall. It adds an assumed outage of every node for each.
 func (a *auditor) listDisputedSpans(ctx context.Context, timeline events.Timeline, log *answerLog) (map[uint64]*interval, error) {

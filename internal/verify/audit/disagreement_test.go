@@ -98,6 +98,12 @@ func TestDisagreementDoesNotCoverAViolationBeforeTheFirstRejection(t *testing.T)
 
 func TestForgeryThatANodeFoundLateFailsTheAudit(t *testing.T) {
 	n := newHealthyNetwork(t)
-	n.nodes[1].forgeries = []client.Forgery{{Height: 2, TransferID: "forged"}}
+	n.nodes[1].forgeries = []client.Forgery{{Height: 2, BlockID: n.nodes[1].blocks[1].ID, TransferID: "forged"}}
 	checkVerdict(t, n.runAudit(), agreement, finding.Fail, "transfer forged in block 2")
+}
+
+func TestForgeryInABlockThatWasReplacedPassesTheAudit(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.nodes[1].forgeries = []client.Forgery{{Height: 2, BlockID: "rejected", TransferID: "forged"}}
+	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "")
 }
