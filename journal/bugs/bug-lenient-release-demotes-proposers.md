@@ -10,7 +10,7 @@ Found by a model that tested the core. One invalid transfer on such a canary mad
 
 **Tests.** `TestForgedTransferDemotesNoCorrectProposer`, `TestValidSignatureReplacesAForgedOneOnALenientNode`, `TestDemotionIsListedOnceOverAFifthOfTheNodesReportIt`.
 
-## Still open: `lenient-validators-replace-proposer`
+## Several such validators
 
 A second such validator believes the notice, and may take over with a valid block. The correct proposer then ranked last for 10 s, as silent.
 Since [the one failure detector](../failure-detector.md), a takeover without a valid notice demotes nobody. That passed 40 seeds, and we closed the issue too early: a later build failed in seed 22. There the lenient backups' rival blocks kept the proposer from proposing, and a correct backup found it late.
@@ -18,3 +18,7 @@ Demoting and fencing the sender of a notice with an invalid signature only moved
 
 **An attempt, undone.** A validator that had refuted a notice did not demote its target for a takeover within 32 blocks. The first failing seed moved from 2 to 16, where a correct backup accused the proposer itself.
 Lenient validators drop the blocks of a proposer that they have fenced, also those that they should relay, so its blocks can really be late.
+
+**Fix.** For 2 s after a validator has refuted a notice, it neither sends nor obeys a notice for lateness. Excusing only that notice's target failed at seed 76, where its successor was accused.
+300 seeds pass, with a slowest transfer of 1,256 ms. A lenient backup can still take the role with a valid block, as any backup can, but nobody is demoted for that.
+**Cost.** In those 2 s a proposer that really fails is replaced without a fence.

@@ -30,7 +30,11 @@ func (e *Engine) ConfirmJob(now time.Duration, job *verdict.Job) {
 		return
 	}
 	e.forwarder.AddVerdicts(job.Issued)
-	for _, notice := range e.forwarder.ConfirmTransfers(job.InvalidIndexes) {
+	notices, hasRefutedNotice := e.forwarder.ConfirmTransfers(job.InvalidIndexes)
+	if hasRefutedNotice {
+		e.proposer.NoteRefutedNotice()
+	}
+	for _, notice := range notices {
 		e.proposer.ReceiveNotice(notice)
 	}
 }

@@ -214,8 +214,8 @@ func (f *Forwarder) requestVerification() {
 }
 
 // ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last
-// Output.VerifyTransfers. It returns the notices whose evidence is valid.
-func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Header) {
+// Output.VerifyTransfers. It returns the notices whose evidence is valid, and whether any had invalid evidence.
+func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Header, hasRefutedNotice bool) {
 	box, offset := &f.inbox, f.batches.verifying.transferCount
 	f.step.Counters.InvalidTransfers += uint64(len(invalidIndexes))
 	f.confirmBatches(invalidIndexes)
@@ -226,6 +226,7 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 		}
 		switch _, isInvalid := slices.BinarySearch(invalidIndexes, offset+index); {
 		case isInvalid:
+			hasRefutedNotice = hasRefutedNotice || arrived.notice != nil
 		case arrived.notice != nil:
 			notices = append(notices, arrived.notice)
 		case arrived.isDelegated:
@@ -236,7 +237,7 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 		}
 	}
 	box.verifying, box.seal.awaitsBatch = nil, false
-	return notices
+	return notices, hasRefutedNotice
 }
 
 // addToPool adds a verified transfer, for which the pool has room.

@@ -43,7 +43,9 @@ type Proposer struct {
 	detector detector
 	// ownDemotion is that of the last notice that this node sent.
 	ownDemotion peers.Demotion
-	arrivals    arrivals
+	// Until excusedUntil, lateness demotes nobody.
+	excusedUntil time.Duration
+	arrivals     arrivals
 	// Until suspendedUntil, the racers take turns.
 	suspendedUntil time.Duration
 }

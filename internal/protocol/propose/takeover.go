@@ -32,6 +32,15 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	}
 }
 
+// NoteRefutedNotice says that a notice's evidence has an invalid signature. Validators with the sender's faulty check obey it:
+// they relay none of the accused's blocks and propose rivals, which makes it and its successor look late to all.
+func (p *Proposer) NoteRefutedNotice() { p.excusedUntil = p.step.Now + 2*p.step.Timing.FenceTime }
+
+// isExcused reports whether a notice for fault is void. A backup still steps in, without one, for a proposer that is really silent.
+func (p *Proposer) isExcused(fault chain.BlockFlags) bool {
+	return p.step.Now < p.excusedUntil && !fault.Has(chain.FlagOmitting)
+}
+
 // ReceiveNotice demotes the proposer that a backup's notice names, unless the chain has moved on since.
 func (p *Proposer) ReceiveNotice(notice *chain.Header) {
 	fault, lifetime := peers.Unresponsive, p.countLifetimeBlocks()
@@ -45,7 +54,7 @@ func (p *Proposer) ReceiveNotice(notice *chain.Header) {
 	if !p.fetcher.CanRelay() {
 		height = p.chain.GetRoot().Height // The blocks above it may be its own, which reach nobody.
 	}
-	if notice.Height+lifetime >= height {
+	if notice.Height+lifetime >= height && !p.isExcused(notice.Flags) {
 		p.peers.Demote(notice.Successor, fault, notice.Height)
 	}
 }
@@ -144,7 +153,7 @@ func (p *Proposer) findEvidence(fault chain.BlockFlags) []chain.Transfer {
 // sendNotice tells every validator, accused first, that accused is demoted. It reports whether that is news.
 func (p *Proposer) sendNotice(accused chain.ValidatorID, fault chain.BlockFlags) (isSent bool) {
 	previous, isDemoted := p.peers.FindDemotion(accused)
-	if p.peers.IsFenced(accused) || isDemoted && p.step.Parameters.ShortTerms && fault != chain.FlagSilent {
+	if p.peers.IsFenced(accused) || p.isExcused(fault) || isDemoted && p.step.Parameters.ShortTerms && fault != chain.FlagSilent {
 		return false
 	}
 	notice := chain.NewBlock(chain.Header{

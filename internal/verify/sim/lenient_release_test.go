@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -55,15 +55,16 @@ func TestForgedTransferDemotesNoCorrectProposer(t *testing.T) {
 }
 
 func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "lenient-validators-replace-proposer", findViolatingSeed(200, func(seed uint64) error {
-		c, err := newCluster(newReferenceConfig(seed, 15))
-		require.NoError(t, err)
-		c.startLoad(100, time.Second)
-		violation := c.findFalseDemotion(t, 3, 100)
-		require.NoError(t, c.findLateTransfer(t, 0))
-		return violation
-	}))
+	for index := range cmp.Or(*storySeedCount, 8) {
+		t.Run(fmt.Sprint("seed=", index+1), func(t *testing.T) {
+			t.Parallel()
+			c, err := newCluster(newReferenceConfig(index+1, 15))
+			require.NoError(t, err)
+			c.startLoad(100, time.Second)
+			require.NoError(t, c.findFalseDemotion(t, 3, 100))
+			require.NoError(t, c.findLateTransfer(t, 0))
+		})
+	}
 }
 
 func TestValidSignatureReplacesAForgedOneOnALenientNode(t *testing.T) {
