@@ -13,7 +13,7 @@ import (
 
 // The proposer's role costs a machine a fifth of its core at the peak, so backups and successors should be the least loaded
 // of many candidates. Validators hear of loads at different times, and backups that disagree on their order propose rivals.
-// So the proposer judges the loads, and its header states the result. journal/role-placement.md has the measurements.
+// So the proposer judges the loads, and its header states the result. journal/busy-nodes.md has the measurements.
 const (
 	// The avoided ranks change only once in reviewInterval heights, since new backups cost handshakes. A term's
 	// last review precedes the heights in which the next one's candidates get ready.

@@ -71,7 +71,9 @@ func (b *backup) runProbes(duration time.Duration, getNextHeight func(index int)
 		b.proposer.watchProposer()
 		_, bodies := b.PopPackets(message.KindOffer)
 		for _, body := range bodies {
-			b.proposer.NoteAck(message.Ack{Stamp: message.ReadOffer(body).Stamp, NextHeight: getNextHeight(index)})
+			if nextHeight := getNextHeight(index); nextHeight != 0 {
+				b.proposer.NoteAck(message.Ack{Stamp: message.ReadOffer(body).Stamp, NextHeight: nextHeight})
+			}
 			index++
 		}
 	}

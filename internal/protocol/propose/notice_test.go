@@ -25,3 +25,25 @@ func TestOwnUnrelayedBlocksDoNotOutdateANotice(t *testing.T) {
 		require.Equal(t, !canRelay, isDemoted)
 	}
 }
+
+func TestRefutedNoticeExcusesLatenessForAWhile(t *testing.T) {
+	b := newBackup(t, 3)
+	b.proposer.NoteRefutedNotice()
+	b.verifyBlock(0)
+	b.proposer.ReceiveNotice(&chain.Header{Height: 1, Flags: chain.FlagNotice | chain.FlagSilent, Successor: b.incumbent})
+	require.False(t, b.runProbes(b.Timing.FenceTime, loseAllProbes), "demoted despite the refuted notice")
+	require.True(t, b.runProbes(2*b.Timing.FenceTime, loseAllProbes))
+}
+
+func TestSlowAcknowledgementsOfOthersDoNotDelayTheNoticeForSilence(t *testing.T) {
+	b := newBackup(t, 3)
+	for range 200 {
+		b.Peers.NoteRoundTrip(50*time.Millisecond, false)
+	}
+	header := chain.Header{Proposer: b.incumbent, Successor: b.incumbent, Process: 1, SuccessorProcess: 1}
+	b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), header))
+	header.Flags = chain.FlagOwned
+	b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), header, buildTransfers(2000)...))
+	b.Peers.NoteAck(b.Self.ID, b.Now-200*time.Millisecond, false)
+	require.True(t, b.runProbes(400*time.Millisecond, loseAllProbes), "the notice is late")
+}

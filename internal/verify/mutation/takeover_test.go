@@ -34,6 +34,31 @@ var takeoverBugs = []plantedBug{
 		"verify/sim", "TestLossyFifthIsAvoidedUntilItsLossEnds", "live validators",
 	},
 	{
+		"takeover: blaming the lateness that a forged notice causes", "protocol/propose/takeover.go",
+		"p.step.Now < p.excusedUntil && ", "false && ",
+		"protocol/propose", "TestRefutedNoticeExcusesLatenessForAWhile", "despite the refuted notice",
+	},
+	{
+		"takeover: timing silence by the slowest acknowledgement", "protocol/propose/detector.go",
+		"	p.updateSilence(elapsed)\n", "",
+		"protocol/propose", "TestSlowAcknowledgementsOfOthersDoNotDelayTheNoticeForSilence", "the notice is late",
+	},
+	{
+		"takeover: the whole backlog in the first block", "protocol/propose/proposer.go",
+		"min(sizeLimit, minSizeLimit)", "max(sizeLimit, minSizeLimit)",
+		"verify/sim", "TestFirstBlockOfATakeoverIsSmall", "the first block is large",
+	},
+	{
+		"takeover: the newest batches first", "protocol/forward/batch_queue.go",
+		"cmp.Compare(a.bornAt, b.bornAt)", "cmp.Compare(b.bornAt, a.bornAt)",
+		"verify/sim", "TestFirstBlockOfATakeoverIsSmall", "have overtaken the backlog",
+	},
+	{
+		"takeover: a least tenure for a backup", "protocol/propose/detector.go",
+		" && incumbent == header.Successor && incumbent != header.Proposer", " && header != nil",
+		"verify/sim", "TestSlowBackupHandsOverRightAfterItsTakeover", "has not handed over",
+	},
+	{
 		"pool: leaving a straggler's transfers with it in a late network", "../client/timeouts.go",
 		"(!p.isOverloaded() || p.areMostHealthy)", "!p.isOverloaded()",
 		"../client", "TestTransfersLeaveAStragglerInALateNetwork", "Should be zero",

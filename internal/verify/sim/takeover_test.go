@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -106,4 +108,40 @@ func TestRolesAndClientsAvoidLoadedMachines(t *testing.T) {
 	}
 	require.False(t, incumbent.status.IsBusy)
 	require.NoError(t, c.checker.violation)
+}
+
+func TestFirstBlockOfATakeoverIsSmallAndHoldsTheOldestTransfers(t *testing.T) {
+	t.Parallel()
+	config := newReferenceConfig(1, 9)
+	config.hasZipfAccounts, config.parameters.SignatureBudget, config.hardware.CostScale = true, 2000, 0.1
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	c.startLoad(15_000, time.Second)
+	since, failed := c.now, c.findProposer()
+	c.injectFault([]*node{failed}, pauseProcess)
+	c.runFor(800 * time.Millisecond)
+	blocks := slices.DeleteFunc(c.listBlocksSince(since), func(history *blockHistory) bool { return history.block.Proposer == failed.disk.id })
+	require.LessOrEqual(t, len(blocks[0].block.Transfers), 4096+message.TransfersPerMessage, "the first block is large")
+	youngCount := 0
+	for _, transfer := range blocks[0].block.Transfers {
+		if c.clients.requests[getRequestIndex(&transfer)].sentAt > since+300*time.Millisecond {
+			youngCount++
+		}
+	}
+	require.Less(t, youngCount, len(blocks[0].block.Transfers)/20, "young transfers have overtaken the backlog")
+}
+
+func TestSlowBackupHandsOverRightAfterItsTakeover(t *testing.T) {
+	t.Parallel()
+	c, err := newCluster(newReferenceConfig(1, 15))
+	require.NoError(t, err)
+	c.startLoad(2000, 2*time.Second)
+	backup := c.findNamedNode(func(status *engine.Status) string { return status.Backup })
+	since := c.now
+	backup.machine.slowdown = 3
+	c.injectFault([]*node{c.findProposer()}, pauseProcess)
+	c.runFor(1500 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(c.listBlocksSince(since), func(history *blockHistory) bool {
+		return history.block.Proposer == backup.disk.id && history.block.Successor != backup.disk.id
+	}), "the backup has not handed over")
 }
