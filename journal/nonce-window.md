@@ -69,3 +69,14 @@ that every validator keeps. A rule can only make it need many accounts, and leav
 
 Holding the others to c gaps takes about 65,536/c accounts. The bound rises from 4.5 to 5.2 million gaps at 1,000,000 accounts.
 Rule versions from 3 up belong to the users, so the reserve comes with the chain's format 1, under every version that has the window. Blocks of format 0 keep the old rule.
+
+## The room for waiting transfers
+
+A node has further room for the transfers that are likely to proceed. One account gets at most two thirds of what the others leave below the first or third limit.
+
+| The transfer | Is taken until the node holds |
+| --- | --- |
+| Follows its account's pending nonces without a gap | 31,744 |
+| Opens one of its account's 4 guaranteed gaps, if each of the account's pending transfers opens one too | 30,720 |
+| Has an account with 8,192 gaps to spare, beyond one for each of its pending transfers | 28,672 |
+| Has an account with a gap for each of its pending transfers, or is within 2,048 nonces of a run that has grown in the last 5 s | 24,576 |

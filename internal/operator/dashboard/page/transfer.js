@@ -27,11 +27,21 @@ function createStep(title, ...content) {
   return createElement("div", "step", createElement("h3", "", title), ...content);
 }
 
+/** @param {TransferOutcome} transfer @returns {(string | HTMLElement)[]} */
+function describeEffect(transfer) {
+  if (transfer.public_key && transfer.to === transfer.from) {
+    return [" replaces its key by ", createElement("code", "", transfer.public_key)];
+  }
+  const account = transfer.public_key ? transfer.account : transfer.to;
+  const receiver = account === undefined ? [" to a new account"] : [transfer.public_key ? " to the new account " : " to account ", createPanelLink("account", String(account))];
+  return [" pays ", createElement("b", "", formatNumber(BigInt(transfer.amount))), ...receiver];
+}
+
 /** @param {string} title @param {TransferOutcome} transfer @returns {HTMLElement} */
 function createTransferStep(title, transfer) {
   return createStep(title, createStatusBadge(transfer),
-    createElement("p", "", "Account ", createPanelLink("account", String(transfer.from)), " pays ", createElement("b", "", formatNumber(BigInt(transfer.amount))),
-      " to account ", createPanelLink("account", String(transfer.to)), ` with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
+    createElement("p", "", "Account ", createPanelLink("account", String(transfer.from)), ...describeEffect(transfer),
+      ` with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
     createElement("p", "muted", EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? ""),
     createElement("code", "", createPanelLink("transfer", transfer.id)));
 }

@@ -63,7 +63,7 @@ interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
 }
 
 interface TransferResult { status: string; height?: number; reason?: string; message?: string }
-interface TransferOutcome extends TransferResult { id: string; from: number; to: number; amount: string; nonce: string }
+interface TransferOutcome extends TransferResult { id: string; from: number; to: number; amount: string; nonce: string; public_key?: string; account?: number }
 interface NodeAnswer extends TransferResult { node: string; site: string }
 
 interface TransferReport {
