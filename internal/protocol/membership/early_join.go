@@ -17,8 +17,9 @@ import (
 const (
 	// earlyJoinTimeout keeps a node that cannot catch up from joining again after each eviction.
 	earlyJoinTimeout = 5 * time.Second
-	// A proposer admits an early join while at most one in earlyJoinDivisor members is then unconfirmed.
-	earlyJoinDivisor = 20
+	// A proposer admits an early join while at most one in earlyJoinDivisor members is then unconfirmed. That is below the
+	// 20% that may be down, and above the share that a loaded network has anyway. A smaller roster cannot spare one.
+	earlyJoinDivisor, minEarlyJoinRoster = 7, 20
 )
 
 // requestEarlyJoin asks the peer that is furthest ahead to pass a join on, since the node does not know the proposer.
@@ -52,7 +53,7 @@ func (m *Membership) limitEarlyJoins(parent *consensus.Node, joins []chain.Roste
 	}
 	members := m.chain.GetRoster(parent)
 	validators := members.ListMembers(parent.Height + 1 + m.step.Parameters.Depth)
-	room := len(validators) / earlyJoinDivisor
+	room := members.GetSize(parent.Height+1) / earlyJoinDivisor
 	for _, validator := range validators {
 		if slot, found := m.peers.GetRoster().FindSlot(validator.ID); !found || !m.peers.IsConfirmed(slot) {
 			room--
@@ -62,7 +63,7 @@ func (m *Membership) limitEarlyJoins(parent *consensus.Node, joins []chain.Roste
 		joins = slices.DeleteFunc(joins, func(join chain.RosterChange) bool { return join.Validator.Name == members.GetMember(slot).Name })
 	}
 	// A node that has caught up makes this check itself.
-	if room <= 0 || snow.CheckSafety(*m.step.Parameters, len(validators)+min(room, len(joins))) != nil {
+	if room <= 0 || len(validators) < minEarlyJoinRoster || snow.CheckSafety(*m.step.Parameters, len(validators)+min(room, len(joins))) != nil {
 		return nil
 	}
 	return joins[:min(room, len(joins))]

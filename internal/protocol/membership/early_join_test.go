@@ -16,12 +16,12 @@ func receiveEarlyJoin(members *membership.Membership, id chain.ValidatorID, name
 	members.ReceiveEarlyJoin(1, chain.RosterChange{Kind: chain.Join, Validator: chain.Validator{ID: id, Name: name, Site: "site0"}})
 }
 
-func TestEarlyJoinsLeaveAtMostATwentiethUnconfirmed(t *testing.T) {
-	for _, test := range []struct{ rosterSize, liveCount, expectedCount int }{{100, 100, 5}, {100, 97, 2}, {100, 90, 0}, {19, 19, 0}} {
+func TestEarlyJoinsLeaveAtMostASeventhUnconfirmed(t *testing.T) {
+	for _, test := range []struct{ rosterSize, liveCount, expectedCount int }{{100, 100, 14}, {100, 97, 11}, {100, 85, 0}, {19, 19, 0}} {
 		v := parttest.NewWithID(t, test.rosterSize, 2)
 		members := membership.New(v.Context, v.Chain, v.Peers, v.Gates)
 		v.PassTime(2*time.Second, test.liveCount)
-		for index := range 10 {
+		for index := range 20 {
 			receiveEarlyJoin(members, chain.ValidatorID(1000+index), fmt.Sprint("new", index))
 		}
 		changes := members.SelectChanges(v.Chain.GetRoot())

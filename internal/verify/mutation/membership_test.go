@@ -6,7 +6,7 @@ var membershipBugs = []plantedBug{
 	{
 		"early join: ignoring the members that are down", "protocol/membership/early_join.go",
 		"!found || !m.peers.IsConfirmed(slot)", "!found && slot == 0",
-		"protocol/membership", "TestEarlyJoinsLeaveAtMostATwentiethUnconfirmed", "admitted with 97 of 100 live",
+		"protocol/membership", "TestEarlyJoinsLeaveAtMostASeventhUnconfirmed", "admitted with 97 of 100 live",
 	},
 	{
 		"early join: retiring the key of a member", "protocol/membership/early_join.go",
