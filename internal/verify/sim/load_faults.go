@@ -45,6 +45,14 @@ var loadFaults = map[string]loadFault{
 		c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.paused = true })
 		return c.resumeNodes
 	},
+	"power-tenth": func(c *Cluster, _ *LoadOptions) func() {
+		c.failMachines(len(c.machines)/10, (*node).crash)
+		return func() {
+			for _, n := range c.nodes {
+				n.start()
+			}
+		}
+	},
 	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
 		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay, n.sickness.loss = 200*time.Millisecond, 0.05 })
 	},
