@@ -143,3 +143,19 @@ Up to four ran at once, each pinned to a few of seven cores. The manual has the 
 | `minority.py`, `snapshots.py`, `disks.py` | 3, 3, 1 | Pass |
 | `join.py --transfers 5000000` | 4 | **P3 failed** at 9.2 s, with a sender 4.8 s late, and the batch took 16.8 s. The digest check failed too, because the script still compared with the block 32 heights later, as under rule version 1 |
 | `join.py --transfers 5000000` | 7 | **Miss:** the batch took 12.5 s, 2.45 times one node. The sender was up to 1.0 s late, so 64 validators at 5,000/s probably exceed seven cores; no run on more cores has confirmed that |
+
+## The last run of each script before early joins
+
+Each row is one run of `scripts/faults/SCRIPT SNOWNET_BINARY OUTPUT_DIRECTORY`: real processes with 1,000,000 accounts and 3% double-spends, pinned to some
+cores of a shared 32-core AMD EPYC virtual machine. All but `fleet.py` emulate three sites with round trips of 30, 50 and 70 ms. Every run passed the [audit](../docs/audit.md).
+[The hour's plot](changing-fleet.md#an-hour-of-churn) is elsewhere.
+
+| Script | Network | Cores | Result |
+| --- | --- | --- | --- |
+| `fleet.py` | 10 validators on 10 agents, 5,000/s, a chain of 100 million transfers | 7 | A fresh node serves within 0.9 s and votes within 4.4 s. An hour of churn completes 1,075 actions and replaces 23 hosts, 12 of them dead, without a failure. p99 is 143 ms, and the slowest transfer takes 0.51 s. Memory, descriptors and the address book stay flat |
+| `join.py --transfers 5000000` | 40 validators, 5,000/s | 7 | `add` takes 4.9 to 5.2 s, and an archive backfills 161,000 transfers/s. Adding 20 at once takes 12.5 s, which **misses** the script's limit of twice one node |
+| `turnover.py` | 40 validators, 1,000/s | 3 | All are replaced in 39 s, and the slowest transfer takes 0.87 s. Old nonces keep their outcomes |
+| `growth.py` | 1 to 100 to 3 validators, 200/s | 7 | 77 s up and 52 s down. The slowest transfer takes 1.0 s |
+| `minority.py` | 4 of 12 cut off for 5 minutes, and 4 added to them, 1,000/s | 3 | They accept nothing, are evicted within 73 s, and vote 7 to 13 s after healing |
+| `disks.py` | 12 validators, 1,000/s | 1 | With an empty, old or damaged disk, a node catches up, then answers within 3.5 s and votes within 6.8 s |
+| `snapshots.py` | 12 validators, 5,000/s | 3 | p99 is 241 ms during five snapshots and 244 ms outside |

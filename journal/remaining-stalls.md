@@ -9,8 +9,8 @@ In each, the stalled validators see exactly what they would see in a second case
 
 | Known issue | The case that looks the same |
 | --- | --- |
-| [confirmed-false-epoch](bugs/bug-false-epoch.md) | The sender is the only survivor of a recovery, and its first block has not arrived |
-| [false-claim-outlasts-restart](bugs/bug-dispute-outlasts-canary.md) | The claimant is the only witness of a restored quorum, and its receipt was lost |
+| [confirmed-false-epoch](bugs/bug-false-epoch.md) | The sender is the only survivor of a recovery. That is left only for one that names a block outside the asker's chain, or does not reply |
+| [false-claim-outlasts-restart](bugs/bug-dispute-outlasts-canary.md) | The claimant is the only witness of a restored quorum, and its reply was lost. That is left only for one that never replies |
 | [copy-with-wiped-node](bugs/bug-copy-with-wiped-node.md) | The others were restored from older backups, and the intact disk is only unmounted |
 | [lost-key-beside-stopped-fifth](bugs/bug-disk-loss-during-roster-change.md) | The stopped validator runs behind a partition. Two of five are missing, and a quorum of three would share one validator where the fault model needs two |
 | [disk-loss-during-roster-change](bugs/bug-disk-loss-during-roster-change.md), with two lost keys of three | Both keys run behind a partition, and have decided another block |
@@ -22,8 +22,15 @@ That does not cover a second validator that loses its disk while it joins. Its e
 
 | Known issue | What would end it |
 | --- | --- |
-| [wrong-base-span-hash](archive-set.md) | A change that replaces a span's hash, or 34 MB of headers for one read |
-| [distant-site-resumes-late](bugs/bug-distant-site-resumes-late.md) | One call for the survey, the headers and the first blocks, instead of eight round trips |
+| [distant-site-resumes-late](bugs/bug-distant-site-resumes-late.md) | One call for the survey, the headers and the first blocks would take five round trips instead of seven: a poll, TCP, TLS, the call and its slow start. With the read gate and one decision that is eight, so from 250 ms on no protocol over TCP answers that site's own clients within 2 s of a heal. They fail over to other sites |
+| backed-forgery-beside-lost-key | It needs three of seven validators to be faulty or without a key, which is below P3's 80%. The four that report the block invalid look like a strict faulty release, two of whose nodes had locked a valid block on their earlier build, which the lost disk then accepted. Reports that say "never locked on any build" would tell the two apart. That changes the ballot rule, and was not built |
+
+## Wrong hashes of base spans
+
+A node that had pruned a span from before the format switch answered 503 for good if a faulty release had recorded a wrong hash for it. It now follows the headers down from the switch, or from the lowest block
+that it has proven, and keeps one ID for every 1,024 heights. So a read that times out leaves its progress to the next. That costs each node that is asked 230 KB for every 1,024 blocks, once.
+
+A change that replaces a span's hash would cost less. It was rejected because any later faulty release could then overwrite a right hash, where today only the first upgrade is exposed.
 
 ## Saturated cores
 

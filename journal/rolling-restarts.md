@@ -1,20 +1,79 @@
-# Where a rolling restart's time goes
+# Joins, rolling restarts and catching up
 
-**Problem.** 1,200 of 2,000 validators restarted in 70 s, and 240 of 600 in 75 s at 30,000 transfers/s. A join took 14 to 24 s.
+**Goal.** With 2,000 validators under load, a new node votes within 8 s, and a rolling restart of all takes at most 60 s.
 
-| Stage | Time | Measured on |
-| --- | --- | --- |
-| A restart on an idle core | 1.4 s, of which the stop is 0.75 s | 12 validators |
-| From a start to `serving`, without the driver | 1.0 to 1.25 s | 1,000 simulated validators, a tenth at once |
-| A batch of 60 at 30,000/s | 53 served after 6 s. The last took 16 s, and in the next batch over 19 s, of which 10 s were to load its state | 150 one-core machines |
-| The check of a release's digests | 4 s | The same |
-| A join at 30,000/s | 14.6 s: 2.7 s to start, 2.6 s for the snapshot, 5 s for 160 blocks, 4.2 s for the roster's 32 blocks | The same |
-| A join at 5,000/s | 3.1 s | 12 validators |
+**Problem.** On 496 one-core machines at 5,000 transfers/s, `add` took 31 s. A restart did 170 nodes every 8.4 s, and then waited without end for three nodes of one saturated
+machine. On 150 machines at 30,000/s, a join took 14.6 s, and an upgrade reached 240 of 600 nodes in 75 s.
+
+## Where the time went
+
+| Stage | Measured | Floor | Why it was more |
+| --- | --- | --- | --- |
+| From the choice of a batch to its first SIGTERM | 3.3 s, after 1.8 s for the choice | 0, if it overlaps | Two inventories of 8 MB each, which wait for the slowest of 496 hosts |
+| The stop | 0.85 s | 0.7 s, in which peers route around the node | |
+| From the stop to the launch | 1.15 s | A round trip | Every start waited for the slowest of 200 stops |
+| Opening the store, hashing the binary and the keys | 0.5 s | 0.15 s of CPU | |
+| Replaying the log | 0.7 s on an idle machine, up to 10 s at 30,000/s | 0.5 µs a transfer, of which 0.15 is execution | Up to 576 blocks since a proven snapshot. The log bypasses the page cache, so it is read from the disk |
+| Fetching the missed blocks, and the gates | 1.0 s | About five round trips | |
+| Noticing that the batch serves | Up to 2.6 s | A round trip | A poll of all nodes, and 1.1 s of sleep |
+| With a release, its check | 2 polls, or 34 blocks | One block | |
+| Archive nodes | Three more batches | 0 | |
+| `add`, until the launch | 2.5 s | Two calls to all hosts and four to one | Four calls to all hosts |
+| A joiner's snapshot and blocks | 26 s, with no idle CPU on its machine | About 2 µs a transfer | 520 blocks, many from an overload, beside the first touch of 160 MiB of heap |
+| The 32 blocks of the roster change | 3.5 to 4.8 s | 0, if it overlaps | It began after the catch-up |
+
+A node is down for about 4 s, so ten serial batches with 5 s of checks each cannot meet the goal, however fast a start is. And 32 blocks of up to 150 ms leave a serial join 3 s.
+Both are therefore overlapped, rather than only shortened.
 
 ## Changes
 
-- **Stragglers.** A batch of ten or more ends while a fifth of it still starts, and the next is smaller by as many. So no more nodes are down than before. A release's first batch still waits for all.
-- **Digests.** A node's blocks count from when it votes, so one batch is checked while the next starts.
-- **Gossip.** Each restart replaces a record, and a bucket with a replaced record was sent whole. With 2,000 simulated nodes, a batch cost every node 629 packets, 335 of them in one second. Replies now hold mostly the records of the last 2 s: 157 packets, and the same time to converge.
+| Change | Gain by itself |
+| --- | --- |
+| **Early joins.** A new node asks the peer that is furthest ahead to pass its join on. The proposer admits it for an unknown name while at most a seventh of the roster is unconfirmed. To consensus it is a member that is down | The 32 blocks overlap the catch-up. With a twentieth as the limit, the lagging validators of a loaded network would have refused it |
+| **Batches of 15%,** less the nodes that are down anyway, with one node of each host first, and the archive nodes in the last ones | 7 batches instead of 13 |
+| **No second wait for digests.** A start executes at least the 64 blocks since a proven snapshot, so only a release's first batch, and one over 15%, wait for 34 new ones | With the row above, about 60 s became 37 s for 21 validators (one run) |
+| **Overlap.** The next batch is chosen, announced and checked while the last one starts. It then takes the room that is left, once that is two thirds of the limit, or a third after 4 s. Only the starting nodes are polled. A few lagging nodes get no batch of their own | By estimate, a cycle of 5.3 s instead of 8.4. It needs batches of ten, so it ran on 70 validators only, where an inventory costs nothing |
+| **Starts wait for the stops of 24 hosts,** not of all. One call for both would overlap a node's events, from which the audit derives when its old process could still answer | Not measured |
+| **A snapshot every 128 blocks and 24 MiB,** instead of 256 and 64 MiB. At 30,000/s, 256 blocks were just under 64 MiB, so every second snapshot was skipped | A start replays 64 to 192 blocks instead of 64 to 576. The slowest restore took 1.3 to 1.8 s instead of 2.3 to 2.7. It costs a machine about 0.5% of its core more at that rate, by estimate |
+| **The heap is reserved once the node votes** | Not measured: only virtual machines with untouched memory show it |
+| **Downloads from the own machine.** A MB/s costs a machine of the test network 1% of its core, against about 0.25% over loopback | None on one machine, where a joiner served after 1.95 s instead of 1.84 |
+| **Imports for stragglers.** Saturated validators stayed 15 to 31 blocks behind, just short of state sync. There they sent 130 queries a second, and verified and synced each accepted block | A third of the queries, and no signature checks. Not measured: a core with 60% stolen still kept up here |
+| **Short ranges of headers** come as one peer's confirmation | One round trip of eight in each step |
 
-The first two were not timed on many machines. A batch still needs about 6 s at 30,000/s, so ten of them and three archive nodes exceed 60 s. Nothing here shortens a join.
+## Measured
+
+`scripts/measure_restarts.py`: 20 validators on five pinned Xeon cores with IFMA, 30,000/s, data on tmpfs. The builds alternated, and the new one's runs were audited.
+It had every change but the last, the limit of a seventh, and the two calls before an `add`. Batches of three do not overlap.
+
+| | Before, three runs | After, three runs |
+| --- | --- | --- |
+| `add` | 5.6, 5.8, 6.8 s | 4.2, 5.8, 3.9 s |
+| An upgrade of all 21 | 59, 62, 59 s | 28, 30, 24 s |
+| The slowest node's launch to its restored state | 2.4, 2.7, 2.3 s | 1.3, 1.8, 1.4 s |
+| The run's p99 | 397, 464, 392 ms | **542, 599, 438 ms** |
+| The slowest transfer | 750, 850, 698 ms | **773, 1,364, 877 ms** |
+
+The p99 is worse, since three of five machines start a node at once instead of two, for a larger share of the run. 70 validators at 300/s upgraded in 23 s with overlapping batches.
+
+**Power loss.** One of those five hosts was killed for 5 s at 30,000/s. Its four validators served 4.4 s after their launch, and the run had a p99 of 415 ms and a slowest transfer of 642 ms (one run, not audited).
+`sim load --nodes 600 --rate 30000 --cost-scale 0.5 --fault power-tenth --fault-for 5s` includes the proposer's machine, and charges nothing for the downloads of state sync. In three seeds the slowest
+transfer took 1,033 to 1,742 ms, and the p99 was 796, 882 and **1,198 ms**. Transfers that were sent after the machines had returned had a p99 of at most 497 ms.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| A checkpoint at a graceful stop | No block proves it, and the release that wrote it may be the faulty one that is being rolled back. Trusting only one's own build would speed up plain restarts, and not the upgrades that users run |
+| Starting the new process before the old one stops | It hides the whole replay, but needs two processes on one data directory, and twice the memory |
+| Shorter blocks while a roster change waits | Most of a validator's cost is for each block, and under churn a change always waits |
+| Pipelining imports with their syncs | The joiner's machine had no idle CPU and no I/O wait |
+| One download for the four validators of a machine that are equally far behind | Three would wait for the fourth, for about 15% of their CPU. They share only what one already has |
+| Skipping the hash of each replayed block | A tenth of a start that now takes 0.35 s of CPU |
+
+## Wrong guesses
+
+I expected the node's start to dominate a rolling restart. On the full network the operator's inventories took longer. And a first version of the straggler's rule used the lag alone. On paper that
+never ends for a distant site, whose every import takes longer than the threshold, so the rule compares two gaps instead.
+
+Each restart also replaces a record of the address book, and a bucket with a replaced record used to be sent whole. With 2,000 simulated nodes, a batch cost every node 629 packets. Replies now hold
+mostly the records of the last 2 s: 157 packets, and the same time to converge.

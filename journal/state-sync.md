@@ -69,3 +69,25 @@ Every new node had the archive nodes in its sample, and spread its downloads eve
 ## Not measured
 
 The genesis download's spread over many hosts (two downloads from a node at a time) is tested only with peers in memory and with one real downloader. The snapshot is 6 MB only because generated balances and nonces are small numbers with no gaps.
+
+## Joins to a long chain, before early joins
+
+One busy 32-core machine, six validators in three emulated sites, 1,000,000 accounts, 5,000 transfers/s,
+three runs each. The node imported 106 to 196 blocks after the snapshot; up to 1,088 are possible.
+
+```sh
+snownet generate --transfers 50000000 --accounts 1000000 --nodes 6 --sites 3 --site-rtt 30ms,50ms,70ms
+snownet up
+snownet replay --rate 5000 --duration 35s &
+snownet add
+```
+
+| Chain | A new node serves after | `add` returns, with the node voting, after |
+| --- | --- | --- |
+| 5 million transfers | 0.7 to 1.0 s | 4.2 to 4.5 s |
+| 50 million transfers | 0.9 to 1.1 s | 4.4 to 4.5 s |
+
+With `add --count 20` on 11 validators (one run), all 20 served within 2.1 s and voted after 18 s, because
+the roster grows by at most a quarter in 32 blocks.
+
+With `add --archive`, backfilling all 50 million took 305 s (164,000 transfers/s), in one run on a mostly idle network.

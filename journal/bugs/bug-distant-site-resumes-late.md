@@ -26,9 +26,9 @@ Eight heals each, at 300 transfers/s and a round trip of 300 ms, on three shared
 
 At 150 ms they now accept after at most 1.6 s, and serve after 2.7 s.
 
-**What is left.** The first block takes up to 0.5 s and eight round trips: a poll, TCP, TLS, the survey, the confirmation, the headers, and two for the blocks. Serving takes about twice as many, since the chain moves on meanwhile.
+**What is left.** The first block takes up to 0.5 s and seven round trips: a poll, TCP, TLS, the survey, the confirmation with the headers, and two for the blocks. Serving takes about twice as many, since the chain moves on meanwhile.
 Fewer would need a call that returns all of those at once.
 
 **Cost.** While its peers' height stands still, a node whose step has failed probes two of them before it tries again.
 
-**Tests.** `TestNodeThatLaggedAtTheCutSyncsAtOnceAfterTheHeal` in `node`. `TestDistantSiteAcceptsBlocksWithinThreeSecondsOfAHeal` in `statesync` passes at 300 ms, and at 400 ms is the expected failure `distant-site-resumes-late`.
+**Tests.** `TestNodeThatLaggedAtTheCutSyncsAtOnceAfterTheHeal` in `node`. `TestDistantSiteAcceptsBlocksWithinThreeSecondsOfAHeal` in `statesync` passes at 350 ms, and at 400 ms is the expected failure `distant-site-resumes-late`.

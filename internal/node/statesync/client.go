@@ -107,9 +107,9 @@ func (c *Client) drawSample(archiveCount int) []chain.ValidatorID {
 
 // listMachinePeers returns up to maxMachinePeers other validators of this node's machine.
 func (c *Client) listMachinePeers() (ids []chain.ValidatorID) {
-	machine := c.network.GetSelf().Profile.Machine
+	machine := c.network.GetSelf().Machine
 	for _, peer := range c.network.ListPeers() {
-		if machine != 0 && peer.Profile.Machine == machine && len(ids) < maxMachinePeers {
+		if machine != 0 && peer.Machine == machine && len(ids) < maxMachinePeers {
 			ids = append(ids, peer.ID)
 		}
 	}
