@@ -38,3 +38,22 @@ The round used 164 core-hours.
 
 **Question.** Loaded machines now leave the relay, the roles and the clients' choice; the peer view and the queries cost less; and a backlog's nonce gaps are bounded. One machine has too few hosts for a slow tenth,
 and the simulator's stolen time is a guess. Do those changes end the collapse at 30,000/s on 2,000 validators, and what sets the pace now? How long do a takeover, a join and a rolling restart take?
+
+New machines with IFMA ran `f610b743`. **They were better than the first round's:** the hypervisor took 1% of the median one and 12% at the 95th percentile, so the two rounds do not isolate the changes' gain.
+Each row is one run, in this order. The first six were audited together afterwards. P3 failed where the slowest transfer is bold, and nothing else failed. The audit of the 40 s run ended `unchecked`, during the rolling restart; I did not keep its reason.
+
+| Run | Latency | Machines busy, p50/p80/p95 |
+| --- | --- | --- |
+| 5,000/s, the first 4 s | 217/494/780 | |
+| 5,000/s for 12 s | 170/271/473 | 42/50/63% |
+| 30,000/s for 40 s | 303/765/1,886 | 52/62/73% |
+| 30,000/s for 180 s | 303/**1,404**/**3,674** | 51/60/70% |
+| 30,000/s for 22 s, the proposer's machine paused for 5 s | 346/**1,348**/**2,228**, with two demotions | 49/60/73% |
+| 50,000/s for 15 s | **Carries 29,000/s:** 2,359/16,564/**20,125** | 69/79/89% |
+| 5,000/s and one join, which took 5.2 s | 180/412/796 | |
+| 5,000/s and a rolling restart | 216/950/1,465 | |
+
+The 180 s run missed through one episode of 8 s, in which the stolen time tripled and a proposer was demoted. In the run with the pause, the pause cost 1,318 ms. Its worst seconds came earlier, at the end of a term: the successor's
+second block took 313 ms to leave it, and it was demoted. The restart began its last batch after 32 s, and then waited until 77 s for one machine that could hardly keep up.
+
+The round used 174 core-hours, of which 26 went to a fetch that took three minutes.
