@@ -161,6 +161,9 @@ func (r *rollout) restartBatches(ctx context.Context) (restarted []string, err e
 			}
 			continue
 		} else if len(batch) == 0 {
+			if err := r.waitForLastNodes(ctx); err != nil {
+				return restarted, err
+			}
 			return restarted, r.finishBatch(ctx, nil, 0, false)
 		}
 		done, err := r.restartBatch(ctx, batch)

@@ -64,6 +64,9 @@ func (r *rollout) waitForBlocks(ctx context.Context, names []string, blockCount 
 		}); len(failed) > 0 {
 			return nil, fmt.Errorf("%w: %w", plan.ErrNoProgress, observe.NewNodeFailure("run release "+r.Release, failed))
 		}
+		if r.HasEvidence && r.AllowsOverlap(r.downLimit) && len(awaited) <= len(names)/10 {
+			return nil, nil // A few of many nodes always lag.
+		}
 		// Another command's fault or restart can stall the chain until it ends.
 		hasReservations := plan.CheckUnreserved(current.Nodes) != nil
 		for _, status := range awaited {

@@ -14,6 +14,11 @@ var membershipBugs = []plantedBug{
 		"protocol/membership", "TestEarlyJoinRetiresNoKey", "Should be empty",
 	},
 	{
+		"rollout: stopping the next batch in a stall", "operator/cluster/rollout_overlap.go",
+		`r.Release != "" && height <= checkedHeight`, `r.Release != "" && height+checkedHeight == 0`,
+		"operator/cluster", "TestOverlappingRolloutStopsNoFurtherBatchWithoutANewBlock", "error <nil>",
+	},
+	{
 		"imports: never fetching again after a failed import", "protocol/readiness/imports.go",
 		" || now-max(state.sampledAt, g.lastProgressAt) > 2*interval", "",
 		"protocol/readiness", "TestImportWithoutProgressGivesWayToFetches", "the import has made no progress",

@@ -36,6 +36,8 @@ const (
 	NoBackfillFileName = "no-backfill"
 	// StartingFileName, in a mock's data directory, makes it answer like a node that has not opened that directory yet.
 	StartingFileName = "starting"
+	// LaggingFileName, in a mock's data directory, makes it accept blocks without catching up.
+	LaggingFileName = "lagging"
 	// DemotionsFileName, in a mock's data directory, holds the demotions that it reports.
 	DemotionsFileName = "demotions.json"
 	// InvalidProposalsFileName is DemotionsFileName for the invalid proposals.
@@ -193,6 +195,9 @@ func buildStatus(config nodeconfig.Config, control nodeconfig.Control) client.St
 	}
 	if pid, _ := statefile.ReadJSON[int](filepath.Join(config.DataDirectory, IsolatedFileName)); pid == status.PID {
 		status.Health, status.LiveCount = client.HealthStalled, 1
+	}
+	if statefile.Exists(filepath.Join(config.DataDirectory, LaggingFileName)) {
+		status.Health, status.Voting = client.HealthCatchingUp, false
 	}
 	if config.Release == DivergingRelease {
 		status.Health, status.Reason, status.Voting = client.HealthDiverged, "the digest differs", false
