@@ -35,7 +35,7 @@ const (
 
 var errNotOwner = errors.New("only the directory of 'snownet init', or one that has attached its operator.json, has the certificate authority")
 
-// session is one change of the credentials, under the directory's lock.
+// session is one change of the credentials, under spec.CredentialLockName.
 type session struct {
 	network *apply.Executor
 	owner   *credential.Credential
@@ -54,7 +54,7 @@ func runSession(ctx context.Context, network *apply.Executor, extraAddresses []s
 	if !network.HasCredential() {
 		return fmt.Errorf("%s has no credential: run 'snownet init', or pass another --dir", network.GetDirectory())
 	}
-	return statefile.RunDirectoryLocked(ctx, network.Environment.Files, network.GetDirectory(), func() error {
+	return statefile.RunLocked(ctx, network.Environment.Files, network.GetPath(spec.CredentialLockName), func() error {
 		owner, err := network.ReadOperatorCredential()
 		if err != nil {
 			return err

@@ -166,7 +166,7 @@ func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) err
 		}
 		err = errors.Join(err, network.GetEventLog().Delete(), network.Local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.LeaseDirectoryName), spec.LeaseEntryPattern),
 			statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.ManifestDirectoryName), spec.ManifestEntryPattern))
-		for _, name := range append(names, statefile.GetSparePath(spec.StateFileName), spec.StateFileName, spec.StateLockName, spec.ReservationsFileName, creationLockName) {
+		for _, name := range append(names, statefile.GetSparePath(spec.StateFileName), spec.StateFileName, spec.StateLockName, spec.CredentialLockName, spec.ReservationsFileName, creationLockName) {
 			err = errors.Join(err, statefile.RemoveTree(network.Environment.Files, network.GetPath(name)))
 		}
 		return err

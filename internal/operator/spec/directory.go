@@ -20,6 +20,8 @@ const (
 	CredentialFileName = "credential.pem"
 	// OperatorCredentialFileName has the credential with which the directory's commands call agents and nodes.
 	OperatorCredentialFileName = "operator.pem"
+	// CredentialLockName serializes the changes of the credentials.
+	CredentialLockName = "credential.lock"
 	// LeaseDirectoryName holds the state of package ledgerclient.
 	LeaseDirectoryName = "leases"
 	// ManifestDirectoryName holds the manifests of replays.

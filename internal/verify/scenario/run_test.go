@@ -374,6 +374,7 @@ func TestMembershipStepsOnHosts(t *testing.T) {
 	require.NoError(test, network.Init())
 	credentialPath := filepath.Join(directory, spec.CredentialFileName)
 	hostsPath := test.writeFile(test.startAgent(credentialPath, "east", "19800-19899") + "\n" + test.startAgent(credentialPath, "west", "19900-19999"))
+	test.runCommand(directory, "credential rotate") // The run must update the agents while it has the directory locked.
 
 	run := test.runScenario(t.Context(), test.writeFile(smallNetwork+"timeline:\n  - restart: {all: true, to_release: absent}"), "--dir", directory, "--hosts", hostsPath)
 	if !strings.Contains(run.Format(), `line 4: release "absent" is not on every host`) || run.Replay != nil {
