@@ -104,6 +104,17 @@ func (p *Proposer) isBehind() bool {
 	return p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
 }
 
+// keepsRole reports whether a proposer that keeps up stays for another term, instead of naming successor. At the peak a
+// change delays a block's transfers, and nothing shows whether the other machine can carry the role.
+func (p *Proposer) keepsRole(successor *candidate) bool {
+	_, slot := p.peers.GetSelf()
+	if !p.peers.IsOverBudget() || p.step.Parameters.ShortTerms || successor == nil || p.peers.HasUnsuitableBuild(slot) {
+		return false
+	}
+	// The role adds about one class of load.
+	return p.peers.GetLoad(slot) <= p.peers.GetLoad(successor.slot)+1 || p.peers.GetLoad(slot) < liveness.HighLoad
+}
+
 // setSuccession says in header whether the block is owned, and who may own its child.
 func (p *Proposer) setSuccession(header *chain.Header, parent *consensus.Node) {
 	if p.ownsChildOf(parent) {
@@ -112,7 +123,9 @@ func (p *Proposer) setSuccession(header *chain.Header, parent *consensus.Node) {
 	header.Successor, header.SuccessorProcess = p.step.Self.ID, p.step.Process
 	successor := p.findResignation(parent)
 	if next := p.peers.GetNextRoles(); next != nil && (parent.Height+2)%proposer.GetTermLength(p.step.Parameters) == 0 {
-		successor = cmp.Or(p.chooseSuccessor(next, parent.Height+2, successor == nil), successor)
+		if chosen := p.chooseSuccessor(next, parent.Height+2, successor == nil); successor != nil || !p.keepsRole(chosen) {
+			successor = cmp.Or(chosen, successor)
+		}
 	}
 	if successor != nil {
 		header.Successor, header.SuccessorProcess = successor.from, successor.Process

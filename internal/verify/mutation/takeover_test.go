@@ -59,6 +59,11 @@ var takeoverBugs = []plantedBug{
 		"verify/sim", "TestSlowBackupHandsOverRightAfterItsTakeover", "has not handed over",
 	},
 	{
+		"roles: changing a proposer that keeps up at the peak", "protocol/propose/succession.go",
+		"!p.keepsRole(chosen)", "true",
+		"verify/sim", "TestProposerStaysForAnotherTerm", "the role has moved",
+	},
+	{
 		"pool: leaving a straggler's transfers with it in a late network", "../client/timeouts.go",
 		"(!p.isOverloaded() || p.areMostHealthy)", "!p.isOverloaded()",
 		"../client", "TestTransfersLeaveAStragglerInALateNetwork", "Should be zero",

@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
+	"rowena.example/snownet/internal/protocol/proposer"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -144,4 +145,22 @@ func TestSlowBackupHandsOverRightAfterItsTakeover(t *testing.T) {
 	require.True(t, slices.ContainsFunc(c.listBlocksSince(since), func(history *blockHistory) bool {
 		return history.block.Proposer == backup.disk.id && history.block.Successor != backup.disk.id
 	}), "the backup has not handed over")
+}
+
+func TestProposerStaysForAnotherTermAboveTheBudgetUnlessItIsSaturated(t *testing.T) {
+	t.Parallel()
+	config := newReferenceConfig(1, 9)
+	config.parameters.SignatureBudget, config.hardware.CostScale = 50, 0.2
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	c.startLoad(200, time.Second)
+	incumbent, termLength := c.findProposer(), int(proposer.GetTermLength(&c.genesis.Parameters))
+	for range 3 {
+		c.requireProgress(termLength, time.Minute)
+		require.Equal(t, incumbent.name, c.findProposer().name, "the role has moved")
+	}
+	incumbent.sickness.minBusyShare = 1
+	c.runFor(2 * time.Second)
+	c.requireProgress(termLength, time.Minute)
+	require.NotEqual(t, incumbent.name, c.findProposer().name, "a saturated proposer has stayed")
 }
