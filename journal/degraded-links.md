@@ -24,4 +24,4 @@ That makes the absolute threshold of 150 ms relative. The disk gate still waits 
 
 The flag takes about a second to spread, and the slowest transfers are from that second.
 
-**Costs.** The counter has 13 bits left, and wraps in 7 minutes. With a fifth left out, validators count locks instead of sampling them, as when a fifth is paused. Loss alone sets no flag.
+**Costs.** The counter has 13 bits left, and wraps in 7 minutes. With a fifth left out, validators count locks instead of sampling them, as when a fifth is paused. [Loss](busy-nodes.md#lossy-links) sets the flag too.

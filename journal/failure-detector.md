@@ -58,3 +58,13 @@ That cause is inferred from the blocks' times, and the simulator does not show i
 ## Timing
 
 `step.Timing` holds the main path's durations, and `sim --timing NAME=DURATION` sweeps them. It is no option of a node: validators that disagree on a backup's delay propose rival blocks.
+
+## The deadlines
+
+| The proposer owes | Within |
+| --- | --- |
+| The acknowledgement of a probe | 1.25 times the slowest recent acknowledgement, plus 20 ms |
+| Its latest block as of that acknowledgement | Two usual round trips, plus the load's delay: four times what this node has lately needed to verify and execute a block, or 0.4 µs for each of its bytes, and thrice that during a backlog or after a takeover. In a saturated network, at least the time of a decision |
+| The next block | The same, from when that is due |
+
+Lateness decays at a quarter of the rate at which it grows. Sites that together hold at most a fifth of the validators raise the measured round trip to 200 ms at most. [Silence](takeover-at-the-peak.md) has a shorter rule.

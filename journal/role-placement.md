@@ -8,7 +8,7 @@ Loads travel in heartbeats, and validators see a change up to a second apart. So
 | --- | --- | --- |
 | Successor | The proposer, among three offers | One party decides, and the block says so |
 | Collector | Each entry validator, from the loads at the start of the term | Any validator can collect. A later load includes the role's own cost, and would make it move |
-| Backup | The hash, on different machines, without loads | Two validators that each think they are first propose rivals |
+| Backup | The hash, on different machines, without the ranks that [the header marks as loaded](busy-nodes.md) | Two validators that each think they are first propose rivals |
 
 An offer carries its sender's usual round trip, which is least in the central site. Strictly preferring that site would keep a canary elsewhere from ever proposing, so only a candidate of the same build is passed over for it.
 Roles go to the commonest build only while validators rely on verdicts, for the same reason.
