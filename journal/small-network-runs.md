@@ -91,3 +91,8 @@ the batches before it needs them.
 
 `scripts/measure_dense.py` on 32 idle Zen 3 cores, 8 s for each rate, alternately with release 3, all audited. [Performance](../docs/performance.md#four-validators-a-core) has this build's figures, of `0d1e8d2c`: 55,000/s passed three times, and
 65,000/s missed three times. Release 3 had a p99 of 982, 642 and 423 ms at 20,000/s, and of 2,167, 2,941 and 3,725 ms at 25,000/s. So the gain is at least 2.2 times.
+
+## Fourth round
+
+**Question.** The takeover, the handover, the window and the relay have changed since the third round, and a real power loss, a real cut and real stolen time exist only on real machines. At 30,000/s, do the
+faults of P3 now stay within 2 s? Does the network keep its goodput at three times its capacity, and a rolling upgrade keep P3? 150 machines are the fewest that sample.
