@@ -149,7 +149,7 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 }
 
 func (f *Forwarder) newAck(batch *message.Transfers) message.Ack {
-	ack := message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight}
+	ack := message.Ack{Stamp: batch.Stamp, NextHeight: f.nextHeight, NeedsVerdicts: f.verifier.NeedsVerdicts()}
 	if f.inbox.seal.isSet && ack.NextHeight != 0 {
 		ack.NextHeight++
 	}

@@ -356,6 +356,7 @@ func (f *Forwarder) NoteAck(ack message.Ack) {
 			if f.applyAck(l, l.unacked[index].entries, ack); l == &f.pool {
 				f.updateWindows(l.unacked[index], ack)
 				f.followDetours(l.unacked[index])
+				f.verifier.NoteAck(ack)
 			}
 			if !l.unacked[index].isStreamed {
 				f.datagramLimits.noteDelivery(f.step.Now, l.unacked[index])

@@ -76,8 +76,10 @@ func (l *streamList) findOrAdd(peer chain.ValidatorID) *stream {
 // that its first batches wait for no handshake.
 func (f *Forwarder) prepareStreams() {
 	roles, next, tip := f.peers.GetRoles(), f.peers.GetNextRoles(), f.chain.GetTip()
+	isCollector := len(roles.Proposers) == 1 && slices.ContainsFunc(roles.Collectors, f.peers.IsSelf)
 	isLoaded := f.verifier.IsOverBudget() || tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
-	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 {
+	// A large site has few collectors, and each gets its share of a sudden load at once.
+	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 || isCollector {
 		f.probeStreams(roles.Proposers)
 	}
 	// Until a stream to its successor is open, the pool of a failed proposer would trickle in datagrams, without verdicts.
@@ -85,7 +87,7 @@ func (f *Forwarder) prepareStreams() {
 		f.probeStreams(listStandby(roles))
 	}
 	if isLoaded && next != nil && (f.pool.Len() > 0 || slices.ContainsFunc(next.Collectors, f.peers.IsSelf)) {
-		f.probeStreams(next.Proposers)
+		f.probeStreams(slices.Concat(next.Proposers, listStandby(next), roles.Proposers)) // The successor is one of these.
 	}
 }
 

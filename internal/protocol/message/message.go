@@ -6,7 +6,7 @@
 //	           greatestHeight(8) diskChecked(1) branch heartbeats
 //	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
 //	offer      stamp(8) process(8) tipHeight(8) roundTripNanoseconds(8)
-//	ack        stamp(8) nextHeight(8) count(4) refusedIndex(2)...
+//	ack        stamp(8) nextHeight(8) recentRoom(2) overdueRoom(2) needsVerdicts(1) count(4) refusedIndex(2)...
 //	fetch      blockID(32) heldChunks(4)
 //	damage     nothing
 //	change     rosterChange, and likewise an early join
@@ -141,6 +141,8 @@ type Ack struct {
 	NextHeight uint64
 	// RecentRoom and OverdueRoom are set by a proposer, to at least 1: how many more transfers of each age it asks for.
 	RecentRoom, OverdueRoom uint16
+	// NeedsVerdicts is set by a proposer that gets more transfers without verdicts than the signature budget covers.
+	NeedsVerdicts bool
 	// Refused lists the indexes, in rising order, of the transfers that the receiver has no room for.
 	// For a block, any entry refuses its assignment.
 	Refused []uint16
@@ -149,7 +151,7 @@ type Ack struct {
 // AppendEncoded appends the packet's body.
 func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
 	buffer = binary.BigEndian.AppendUint16(appendUint64s(buffer, a.Stamp, a.NextHeight), a.RecentRoom)
-	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, a.OverdueRoom), uint32(len(a.Refused)))
+	buffer = binary.BigEndian.AppendUint32(appendBool(binary.BigEndian.AppendUint16(buffer, a.OverdueRoom), a.NeedsVerdicts), uint32(len(a.Refused)))
 	for _, index := range a.Refused {
 		buffer = binary.BigEndian.AppendUint16(buffer, index)
 	}
@@ -159,6 +161,7 @@ func (a Ack) AppendEncoded(buffer []byte, _ int) []byte {
 // ReadAck reads what Ack.AppendEncoded wrote.
 func ReadAck(reader *wire.Reader) Ack {
 	ack := Ack{Stamp: reader.ReadUint64(), NextHeight: reader.ReadUint64(), RecentRoom: reader.ReadUint16(), OverdueRoom: reader.ReadUint16()}
+	ack.NeedsVerdicts = reader.ReadUint8() != 0
 	for range reader.ReadCount(2) {
 		ack.Refused = append(ack.Refused, reader.ReadUint16())
 	}

@@ -84,7 +84,7 @@ func readQuery(reader *wire.Reader) (query Query) {
 func TestRoundTrips(t *testing.T) {
 	query := Query{Round: 1, Sequence: 2, FromHeight: 3, Awaited: Condition{LockTallyEvent, 4, 5 * time.Millisecond}}
 	checkRoundTrip(t, query, query.AppendEncoded(nil, maxBodySize), readQuery)
-	checkRoundTrip(t, Ack{1, 2, 3, 4, []uint16{3, 500}}, Ack{1, 2, 3, 4, []uint16{3, 500}}.AppendEncoded(nil, 0), ReadAck)
+	checkRoundTrip(t, Ack{1, 2, 3, 4, true, []uint16{3, 500}}, Ack{1, 2, 3, 4, true, []uint16{3, 500}}.AppendEncoded(nil, 0), ReadAck)
 	checkRoundTrip(t, Offer{1, 2, 3, 4}, Offer{1, 2, 3, 4}.AppendEncoded(nil, 0), ReadOffer)
 	backers := Backers{Hop: Result, Claim: Claim{1, chain.Hash{2}, snow.Locked, snow.Choice{Ballot: 3, Child: chain.Hash{4}}}, Set: snow.Set{5}}
 	checkRoundTrip(t, backers, backers.AppendEncoded(nil, 0), ReadBackers)

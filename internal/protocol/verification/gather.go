@@ -118,6 +118,16 @@ func (v *Verifier) NoteArrival(batch chain.Batch) (needsVerdicts bool) {
 	return (len(batch.Verdicts) > 0 || v.plainRate.isOver) && len(v.listGroups()) > 0
 }
 
+// NeedsVerdicts reports whether more batches without verdicts reach this node, as the proposer, than the budget covers.
+func (v *Verifier) NeedsVerdicts() bool { return v.step.Now < v.plainRate.overUntil }
+
+// NoteAck makes the node gather verdicts if the proposer asks for them. At a sudden load, the blocks show the rate only much later.
+func (v *Verifier) NoteAck(ack message.Ack) {
+	if ack.NeedsVerdicts && v.authority != nil {
+		v.batchRate.overUntil, v.batchRate.isOver = v.step.Now+holdTime, true
+	}
+}
+
 // GetPlainAllowance returns how many more transfers without verdicts the node may propose now. Every validator verifies
 // those, so while the machines are saturated they get no more than the budget. Otherwise isLimited is false.
 func (v *Verifier) GetPlainAllowance() (count int, isLimited bool) {

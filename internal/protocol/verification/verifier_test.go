@@ -162,6 +162,17 @@ func TestAboveTheBudgetOnlyRandomSamplesAreVerified(t *testing.T) {
 	require.Equal(t, 100, f.runJobs()[0].VerifiedCount)
 }
 
+func TestProposerMakesItsCollectorsGatherBeforeAnyBlockShowsTheRate(t *testing.T) {
+	proposer, collector := newFixture(t, 0), newFixture(t, 0)
+	for _, count := range []int{100, peakCount} {
+		proposer.NoteArrival(chain.Batch{Transfers: buildTransfers(count)})
+		collector.NoteAck(message.Ack{NeedsVerdicts: proposer.NeedsVerdicts()})
+		require.Equal(t, count == peakCount, collector.Gather(buildTransfers(10)) != nil, "after %d transfers", count)
+	}
+	collector.Now += 3 * time.Second
+	require.Nil(t, collector.Gather(buildTransfers(10)), "the request has not expired")
+}
+
 func TestVerifyAllUsesNoVerdicts(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Parameters.Verify = chain.VerifyAll
