@@ -70,7 +70,7 @@ type addressBook struct {
 	random  *rand.Rand
 	// revision increases whenever the set of records or of absences changes.
 	revision uint64
-	// profileRevision increases whenever a record is added, or its Profile changes.
+	// profileRevision increases whenever a record is added, or its Profile or Archive changes.
 	profileRevision uint64
 	// namesake is the last received Peer with the node's own name and another address.
 	namesake Peer
@@ -207,7 +207,7 @@ func (b *addressBook) sampleEntry(sampleSize int, getScore func(*entry) time.Dur
 }
 
 func (b *addressBook) setRecord(target *entry, replacement record) {
-	if target.record == nil || target.record.Profile != replacement.Profile {
+	if target.record == nil || target.record.Profile != replacement.Profile || target.record.Archive != replacement.Archive {
 		b.profileRevision++
 	}
 	b.clearRecord(target)

@@ -14,7 +14,9 @@ func (n *Network) ListProfiles(knownRevision uint64) (profiles step.Profiles, re
 	profiles = make(step.Profiles, len(book.entries))
 	for _, known := range book.entries {
 		if known.record != nil {
-			profiles[known.id] = known.record.Profile
+			profile := known.record.Profile
+			profile.IsArchive = known.record.Archive
+			profiles[known.id] = profile
 		}
 	}
 	return profiles, book.profileRevision

@@ -17,7 +17,9 @@ func TestProfilesReachPeersAndAreListedOnlyAfterAChange(t *testing.T) {
 
 	profiles, revision := first.ListProfiles(revision)
 	require.Equal(t, step.Profiles{1: {}, 2: config.Self.Profile}, profiles)
-	first.SetArchive(true)
 	profiles, _ = first.ListProfiles(revision)
 	require.Nil(t, profiles)
+	first.SetArchive(true)
+	profiles, _ = first.ListProfiles(revision)
+	require.True(t, profiles[1].IsArchive)
 }

@@ -231,7 +231,7 @@ func (v *View) rebuildPopulation() {
 // location is where a member runs. The node's own site has the number 0.
 type location struct {
 	siteNumber int
-	machine    step.MachineID
+	step.Profile
 }
 
 func (v *View) listLocations() []location {
@@ -241,7 +241,7 @@ func (v *View) listLocations() []location {
 		if !slices.Contains(siteNames, site) {
 			siteNames = append(siteNames, site)
 		}
-		locations[slot] = location{slices.Index(siteNames, site), v.GetProfile(slot).Machine}
+		locations[slot] = location{slices.Index(siteNames, site), v.GetProfile(slot)}
 	}
 	return locations
 }
@@ -260,7 +260,7 @@ func (v *View) rebuildSites() {
 		if index < 0 {
 			index, siteNumbers, sites = len(sites), append(siteNumbers, located.siteNumber), append(sites, make([]relay.Member, 0, cap(sites[0])))
 		}
-		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: state.isBusy, IsLoaded: state.isLoaded, Machine: uint64(located.machine)})
+		sites[index] = append(sites[index], relay.Member{Slot: slot, Live: v.live[slot], IsDegraded: v.degraded[slot], IsBusy: state.isBusy || located.IsArchive, IsLoaded: state.isLoaded, Machine: uint64(located.Machine)})
 	}
 	v.topology = relay.Topology{
 		Self: v.selfSlot, LocalSite: sites[0], RemoteSites: sites[1:],

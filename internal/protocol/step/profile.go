@@ -20,6 +20,8 @@ type Profile struct {
 	Machine MachineID `json:"machine,omitzero"`
 	// Build is equal for the processes that have the same binary and verifier backend, or 0 if it is unknown.
 	Build uint64 `json:"build,omitzero"`
+	// IsArchive says that the process indexes every block, which doubles its cost for each transfer. It is published beside the Profile.
+	IsArchive bool `json:"-"`
 }
 
 // Profiles is immutable. A peer's entry may be missing, or for a few seconds be that of its previous process.
