@@ -105,3 +105,32 @@ Seen in a browser, and each now has a browser test or a test of the poller.
 | Lost focus | Redrawing replaced the focused element | One function moves the focus to the replacement |
 
 With 160 real validators on three cores, the test that pauses the proposer, wipes half of the nodes and stops the network took 22 s.
+
+## A p99 above the slowest answer
+
+The page showed a p99 of 289 ms while no answer had taken over 271 ms: linear interpolation assumes that the bucket from 200 to 300 ms is filled evenly.
+
+| Option | Why not, or why |
+| --- | --- |
+| Buckets of 5% | About 190 counts in every status, and the estimate can still exceed the maximum |
+| The bucket's mean, from a sum | Never too high, but far too low when the bucket holds much of the distribution |
+| The maximum of the last 5 s | Wrong for a longer `--interval` |
+| The answers that no later one exceeded (chosen) | They give the exact maximum since any earlier status, in at most 16 pairs and without a clock. The last bucket ends there |
+
+## Time to draw
+
+Time from the start of navigation to a rendered frame, with 2,000 synthetic nodes and full charts, in headless Chromium without a
+GPU. The machine was a 32-core AMD EPYC with a load average of 60 to 80 from other work.
+
+| Hosts | Median, slowest of 5 loads | At `nice -n 19`: median, slowest of 10 |
+| --- | --- | --- |
+| 50 | 289 ms, 516 ms | 477 ms, 672 ms |
+| 250 | 196 ms, 594 ms | 507 ms, 783 ms |
+| 2,000 | 258 ms, 401 ms | 742 ms, 1,023 ms |
+
+```sh
+go test ./internal/operator/dashboard -run '^$' -bench Draw -benchtime 5x
+go test ./internal/operator/dashboard -artifacts                 # browser tests, skipped without Chromium; keeps screenshots
+go test ./internal/operator/dashboard -run Real -validators 160  # the page on 160 real validators
+npx -p typescript tsc -p internal/operator/dashboard/page        # checks the JSDoc types; the page has no build step
+```

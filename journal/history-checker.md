@@ -124,3 +124,59 @@ The failures of P3 coincide with a starved machine, but were not repeated on a q
 observations about the network are unexplained. The evicted node of item 3 served from height 990, and its
 join entered the chain only at height 1187, about 20 s later. And in one run of six fresh validators with
 `--proposers 3` and no fault, three transfers took 2.0 to 2.3 s; 30 more such runs had none over 1,406 ms.
+
+## Who counts as up
+
+For a transfer that is late or pending, the audit looks at the 2 s from its scheduled time.
+
+| In that time | The transfer is |
+| --- | --- |
+| 80% of the roster was certainly up and connected | A violation |
+| Fewer were, because of a recorded or observed fault | Exempt. It is unexplained if it still waits after the network has been back for 30 s plus the time that it had waited before. One that is answered at most 2 s after an older transfer of the same fault gets the limit of that fault's oldest one, since a client sends its backlog in nonce order. That requires that, within its own limit, as many of the fault's transfers were answered as were sent from it on |
+| Either may be true | Unexplained, so the exit status is 3 |
+
+| A node that | Is known to be down | May be down or up |
+| --- | --- | --- |
+| A command paused, stopped, slowed down or cut off | From the beginning of that command's action to the end of the one that undid it | |
+| A command started | Until it first serves, if the node, the command or `--follow` tells that time, and otherwise for 3 s | Until its first answer. After 30 s it counts as up |
+| Is wiped | As after a start, but it must be seen voting | |
+| Died, or was started again by its agent | From its last status during `--follow`, until the next process serves | Without `--follow`, from its last recorded start |
+| Got SIGSTOP for over 1 s | For the suspensions that it reports: the last 17, or with `--follow` each one | Before the oldest of 17 |
+| Another operator resumed, started or healed | | From the fault's event until its next answer, or until its host reports no link fault |
+| Runs while releases disagree on a block | | Throughout a stall that a node reported. If over a fifth of the roster rejected a block and over a fifth did not, also since the first rejection that those nodes no longer list |
+| Missed a status request, and kept its process | | Between its two answers |
+| Has been absent for the eviction timeout, or a block evicted it earlier. Where no block was replayed: absent for 3 s | | It may be outside the roster, until 30 s after its return |
+| A replayed block evicted, another operator drained, or no block has admitted yet | | It may be outside the roster, until its join takes effect |
+
+A command that stops, kills, wipes, drains or pauses a node first logs its start and its suspensions, so a restart keeps that evidence. A hung node cannot report them.
+
+The log lacks the creation of a node that was started by hand, by another operator or before an `attach`. Such a node is a member as the genesis, the roster
+changes in the replayed blocks and the present roster say. It may be a member or not until a change applies, and may be down or up before its first process that the audit saw.
+Nothing is known about the time before both the log's first line and the start of `--follow`.
+
+Without the `sent_unix_ms` column, a late transfer fails P3 if 80% were always up, and is otherwise
+unexplained. Without `kind`, a transfer counts as conflict-free unless the file shows a rival for its
+nonce, or an overdraft of its sender. Without `abandoned_unix_ms`, a pending row is a violation only if the file shows a send or an answer at least 2 s after it.
+
+## Following
+
+Each node is polled every 250 ms, or less often to keep to 200 polls a second in all. Nodes that serve
+no reads share 500 retries a second, so the audit sees one of a restarted node's first reads. The first
+violation of P2, or of the order of reads, is printed at once; the other checks run at the end.
+
+A probe is a transfer of amount 0 from the highest account that belongs to no client or named customer, to itself. It moves no money. It raises that
+account's `next_nonce` by about 2^32, which keeps probes apart from other nonces, and leaves a gap in them. A probe without an answer goes to another node every 250 ms.
+
+Evidence that grows with time goes to unlinked files in `TMPDIR`. Memory holds the model ledger, the events, at most
+2 million block IDs, and at the end an index of about 2 million decisions at a time.
+
+## Cost
+
+Measured on a 32-core AMD EPYC virtual machine that other work kept fully loaded.
+
+| Command | Network | Result |
+| --- | --- | --- |
+| `audit --results`, as above | 12 validators, 1,000,000 accounts, 300,000 rows | 5.9 to 8.0 s, 193 MiB (3 runs) |
+| `go test ./internal/verify/audit -bench 2000` | 2,000 fake nodes in one process, one block | 0.58 to 0.60 s on three cores (2 runs) |
+| `audit --results` | 3 validators, one account with 16,384 gaps, the most allowed | 0.42 s on three cores |
+| `audit --follow --results` | 30 minutes of `churn` on about 12 validators (367 in all), 1,000,000 accounts, 1,000 transfers/s | 125 to 135 MiB while following, 186 MiB at the start; verdict 21 s after SIGINT |

@@ -90,3 +90,72 @@ crashed, and all 427,717 transfers got a final answer. At 10 validators the same
 The second attempt used 13 four-core machines through `--hosts`, at `7f5c87e`: p99 603 ms, slowest 995 ms, and P1, P2, P3 and P5 passed. `run` still exited 1,
 because deleting the network failed on one host. The agent's supervisor, waiting for a node's lock, had created the lock file again inside the directory that was being
 emptied. Renaming the directory first only narrowed the race. The lock is now the directory itself.
+
+## The exact rules
+
+A run fails for its nodes if: One diverges, exits by itself, logs an error, or does not serve within a minute of the end (5 s if the run has already failed), or is then paused although no command paused it. Faults that the timeline leaves in place excuse the other nodes only if they cost the quorum; a node that is then not `stalled`, or one that is left on a slow link and has not served since its start, gives exit status 3. One changes its key without a wipe, or is evicted before the timeout outside a drain, wipe or recovery. While a node waits to join, that timeout is [3 s](../docs/membership.md).
+
+It fails for their disks if: A node restarts below a height that it had accepted, or keeps more than five snapshots (on one machine). An archive node prunes, or stops backfilling blocks that another archive node stores: the run waits for that at its end, until a minute passes without progress.
+
+Resources are sampled once a second, and less often above 500 nodes or after 1,000 s. A limit on a phase without a sample is `unchecked`.
+So is a latency limit that is met, if it spans a step that outlasts the trace, or that takes at least 0.5 s and gets none of its conflict-free rows.
+`wait` and `wait_for` do not count as such steps. But whichever steps are running, each state in which nodes are stopped, paused, cut off or slowed down needs a row,
+unless it lasts less than 0.5 s together with the adjacent such states that get none. The exit status is then 3.
+
+The evidence for exercises is the nodes' status, and the last 2,000 log lines of up to 64 nodes and of those that churn deletes. After a failed step the load continues for 5 s.
+
+| Metric | Regresses if it rises by | And, second by second |
+| --- | --- | --- |
+| p50 | 20% and 10 ms | The median rises as much, and B's lower quartile is above A's upper quartile |
+| p99 | 20% and 50 ms | Three of B's seconds are that much worse than A's worst |
+| CPU | 50% and 0.05 cores | As for p50 |
+| Memory | 50% and 32 MiB | As for p50 |
+
+## Runs of the examples
+
+On three cores of a 32-core AMD EPYC virtual machine that other work shared, with up to three rehearsals or other tests beside it. Each row is one run, except the last.
+
+| `snownet run examples/scenarios/…` | Verdict | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| `steady-load.yaml` | pass | 137 ms | 221 ms | 255 ms |
+| `paused-20-percent.yaml` | pass | 135 ms | 232 ms | 410 ms |
+| `site-partition.yaml` | pass | 141 ms | 8.1 s | 8.6 s, in the 8 s without a quorum |
+| `power-loss.yaml` | pass | 150 ms | 5.4 s | 5.8 s, in the 5 s without a validator |
+| `all-day-churn.yaml`, 45 actions in 2 min | pass | 141 ms | 244 ms | 463 ms |
+| `rolling-upgrade.yaml`, 12 runs of 103 to 111 s under load | all pass | 141 to 151 ms | 243 to 257 ms | 484 to 705 ms |
+
+Of 35 bugs that were planted in a candidate without knowledge of the checks, the upgrade missed 4 of the first 25, for which checks were then
+added, and none of the next 10. It cannot see a missing fsync, a check that only a faulty peer would trigger, or a bug that needs a long chain or many nodes.
+
+`go test -tags mutation -run 'LedgerBug|Slowdown' ./internal/verify/mutation` builds two bad releases and rehearses them:
+
+| Release | Result |
+| --- | --- |
+| Credits one unit too few for some amounts | The first upgraded validator is `diverged`, the rollout stops, the others answer every transfer, and `run` exits 1. |
+| Waits 40 ms before each log commit | `compare` exits 1 for a regression of p50, and 0 for two runs of one release. |
+
+The present `rolling-upgrade.yaml` has not been run on many machines, where its 90 s timeouts may need raising. Churn has not been run for a whole day.
+
+## Times and phases
+
+| Wrong report | Cause | Now |
+| --- | --- | --- |
+| A panic at 18.9 s was "at 4.0 s" | A stack dump has no time, so it took that of the log line before it | The time of the last write to standard error |
+| A kill at 3.0 s gave a failure "at 2.0 s" | The transfers in flight were scheduled in the second before | The slowest transfer's scheduled time plus the usual latency: when its answer was due |
+| A limit of a phase was placed in the phase before | 2 ms were subtracted from every time, so that a step's failure stayed in its own phase | A finding about a phase names it |
+
+The first idea for the worst phase was the highest p99. In a run with a kill at 3.0 s that names the phase *before* the kill, 3,799 ms
+against 3,750 ms, because 3% of its transfers were in flight. The time at which the limit was crossed, scheduled plus 1 s, can fall
+after a short fault's phase. The due time has neither problem.
+
+## A fee without editing the auditor
+
+| Option | Why not, or why |
+| --- | --- |
+| Ask the candidate for its model | An overcharge would confirm itself |
+| An external model, as a command | It fits any rule, but needs a protocol and a second ledger for each change, at 50,000 transfers a second |
+| Infer the fee from balances | It cannot know which fee was meant |
+| A declared flat and proportional fee (chosen) | One line, and independent of the candidate. Other rules still need an edit |
+
+With the fee of docs/rules.md at 500 transfers/s: the right release exits 0, one that charges 100 exits 1, and without the declaration the right
+one exits 3. One that credits the fee without debiting it exits 1 even then, by the supply.

@@ -96,10 +96,10 @@ func listRepeatWords(app *application, flags *pflag.FlagSet, path string, overri
 		words = append(words, "--release", name+"="+resolvePath(overrides.Releases[name]))
 	}
 	flags.Visit(func(flag *pflag.Flag) {
-		switch name := flag.Name; {
-		case name == "nodes" || name == "rate" || name == "time-scale":
+		switch name := flag.Name; name {
+		case "nodes", "rate", "time-scale":
 			words = append(words, "--"+name, flag.Value.String())
-		case name == "backup" || name == "hosts":
+		case "backup", "hosts":
 			words = append(words, "--"+name, resolvePath(flag.Value.String()))
 		}
 	})

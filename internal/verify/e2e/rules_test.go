@@ -92,3 +92,23 @@ func TestFeeExampleRollsOutUnderLoad(t *testing.T) {
 	n.waitForVoters("n9")
 	load.finishLoad()
 }
+
+// The second run expects no fee, so to it the same release overcharges.
+func TestFeeExampleIsRehearsed(t *testing.T) {
+	n := newNetwork(t)
+	page, err := os.ReadFile("../../../docs/rules.md")
+	require.NoError(t, err)
+	scenario := string(regexp.MustCompile("(?s)```yaml\n(.*?)```").FindSubmatch(page)[1]) + "network: {nodes: 3, accounts: 1000, depth: 4}\n"
+	releasePath := n.buildFeeRelease()
+	startRun := func(scenario string) *command {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "fee.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(scenario), 0o600))
+		return startCommand(n.ctx, t, "run", path, "--release", "fee="+releasePath, "--rate", "50", "--output", directory)
+	}
+	correct, overcharge := startRun(scenario), startRun(strings.Replace(scenario, "fee: 1", "fee: 0", 1))
+	require.Contains(t, overcharge.expectExit(1, "Violated: P2").formatOutput(), "but the chain gives")
+	correct.waitForExit()
+	require.Regexp(t, `(?m)^pass +promise +P2 `, correct.formatOutput())
+	require.Regexp(t, `(?m)^pass +step +activate`, correct.formatOutput())
+}

@@ -101,7 +101,7 @@ func (a *CompareAction) applyAction(ctx context.Context, r *rehearsal, step Step
 			return "", err
 		}
 		hasTime := time.Until(deadline).Seconds() > roundTimeMargin*time.Since(startedAt).Seconds()
-		if comparison.IsConclusive() || comparison.RoundCount == a.MaxRoundCount || !hasTime {
+		if comparison.IsConclusive() || comparison.RoundCount == a.MaxRoundCount || comparison.NodeCount < canary.MinNodeCount || !hasTime {
 			comparison.Step = step.Name
 			comparison.Profiles, err = r.saveProfiles(step, recordings)
 			r.comparisons.Store(step.Index, comparison)
