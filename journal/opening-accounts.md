@@ -54,6 +54,14 @@ One payment can be pending with two keys. The forwarder keeps the newer one, and
 
 So a recovery that drops an opening gives its index to the next one. That takes the loss of a quorum's disks, or a restore, and a client that sends its position gets `chain_replaced` first.
 
+That was not enough: the documented remedy for `chain_replaced` is to send one's transfers again, which paid the new owner. Three further options:
+
+| Option | Verdict |
+| --- | --- |
+| Skip a range at an epoch's first opening | Two restores of one backup skip the same range, and every reader of accounts would meet holes |
+| The API demands the receiver's key for an account that was opened after a recovery | It protects every client and changes no format. But each client, trace and command would fail on a restored network until it sends the key. Not built |
+| The packages' `Payer` demands the receiver's key, and checks it at the position of its submission | Chosen. Other clients remain exposed, which is the expected failure `reassigned-account-index` |
+
 ## What it costs
 
 `chain.Transfer` grew from 96 to 136 bytes, with two strings that are empty in a plain transfer. Two arrays would have made it 168 bytes.

@@ -15,6 +15,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // generateKeyFile returns the path of a new secret key, and its public key.
@@ -122,4 +123,25 @@ func TestCommandsUseKeysThatTheDirectoryNeverHad(t *testing.T) {
 		require.Contains(t, string(exported), "\n"+row+"\n")
 	}
 	checkAudit(restored.startCommand("audit"), "P2")
+}
+
+func TestTransferDoesNotPayTheNextOwnerOfADroppedIndex(t *testing.T) {
+	t.Parallel()
+	original, restored, backupPath := newNetwork(t), newNetwork(t), filepath.Join(t.TempDir(), "backup")
+	openAccount := func(n *testNetwork) uint32 {
+		_, key := n.generateKeyFile("customer.key")
+		return decodeOutput[ledgerclient.Receipt](n.runCommand("account open --from 0 --public-key %s", key)).Account
+	}
+	original.runCommand("up --nodes 1 --accounts 10 %s", shortSchedule)
+	original.runCommand("backup %s", backupPath)
+	droppedIndex := openAccount(original)
+	restored.runCommand("restore %s --nodes 1", backupPath)
+	nextIndex := openAccount(restored)
+	restored.runCommand("transfer --from 1 --to %d --amount 5", droppedIndex)
+
+	var violation error
+	if balance := decodeOutput[client.Account](restored.runCommand("balance %d", nextIndex)).Balance; balance != 0 {
+		violation = fmt.Errorf("the second customer received %d that was sent to the first one's account %d", balance, droppedIndex)
+	}
+	knownissue.ExpectFailure(t, "reassigned-account-index", violation)
 }

@@ -95,6 +95,15 @@ class Client:
     def get_account(self, account: int) -> Account:
         return parse_account(self._read_document(f"/v1/accounts/{account:d}", {}))
 
+    def find_accounts(self, public_key: str) -> list[int]:
+        """Returns the accounts that an opening or a replacement has given `public_key`, even if they have another key now."""
+        page: Document = {"next": 0, "has_more": True}
+        accounts: list[int] = []
+        while page["has_more"]:
+            page = self._read_document("/v1/account-changes", {"public_key": public_key, "from": str(page["next"])})
+            accounts += (change["to"] for change in page["changes"])
+        return accounts
+
     def get_statement(self, account: int, *, after: str | None = None, limit: int = 100) -> StatementPage:
         """Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `has_more`."""
         return parse_statement_page(self._read_document(f"/v1/accounts/{account:d}/transfers", {"after": after, "limit": str(limit)}))

@@ -4,7 +4,7 @@ import json
 import os
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
@@ -20,6 +20,8 @@ class Payout:
     reference: int
     receiver: int
     amount: int
+    receiver_key: str | None = field(default=None, compare=False)
+    """A public key that `receiver` has or has had. An opened account needs one, since a recovery can give its index to another."""
 
 
 class NonceStore(Protocol):
@@ -35,7 +37,8 @@ class FileNonceStore:
     """A NonceStore for one account, in an append-only file on a local disk. Threads and processes can share the file.
 
     Each record is a newline and a JSON object. The first has `payer_id` and `first_nonce`. The others get their nonces in the
-    order in which their references first appear. A record that does not parse was never synced, and so was never used.
+    order in which their references first appear. A power loss can zero any unsynced bytes, so a record ends at a zero
+    byte. One that does not parse was never synced, and so was never used.
     """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
@@ -80,7 +83,7 @@ class FileNonceStore:
         self._offset += max(0, data.rfind(b"\n"))
         for line in data.split(b"\n"):
             try:
-                record = json.loads(line.rstrip(b"\0"))
+                record = json.loads(line.partition(b"\0")[0])
             except ValueError:
                 continue
             if "payer_id" in record:
@@ -95,6 +98,7 @@ class Payer:
 
     def __init__(self, client: Client, signer: Signer, account: int, store: NonceStore) -> None:
         self._client, self._signer, self._account, self._store = client, signer, account, store
+        self._genesis_account_count = 0
 
     def pay_once(self, payout: Payout) -> Result:
         """Returns the final outcome of `payout`. After an error or a crash, call it again. A rejected payout needs a new reference."""
@@ -102,10 +106,21 @@ class Payer:
             raise ValueError("reference is 0; expected the payout's number, from 1")
         # This checks the values before they take a nonce.
         self._signer.sign_transfer(sender=self._account, receiver=payout.receiver, amount=payout.amount, nonce=0, reference=payout.reference)
-        self._client.get_account(payout.receiver)
+        self._check_receiver(payout)
         payer_id = f"{self._signer.genesis_hash}:{self._account}"
         stored, nonce = self._store.assign_nonce(payer_id, payout, lambda: self._client.get_account(self._account).next_nonce)
         if stored != payout:
             raise ValueError(f"reference {payout.reference} already belongs to {stored}")
         transfer = self._signer.sign_transfer(sender=self._account, receiver=payout.receiver, amount=payout.amount, nonce=nonce, reference=payout.reference)
         return self._client.submit_transaction(transfer)
+
+    def _check_receiver(self, payout: Payout) -> None:
+        """The result holds for the submission too, which carries the position of these reads."""
+        current_key = self._client.get_account(payout.receiver).public_key
+        self._genesis_account_count = self._genesis_account_count or self._client.get_network().genesis_account_count
+        if payout.receiver < self._genesis_account_count:
+            return
+        if not payout.receiver_key:
+            raise ValueError(f"receiver {payout.receiver} is an opened account; expected one of its public keys as receiver_key")
+        if payout.receiver_key != current_key and payout.receiver not in (accounts := self._client.find_accounts(payout.receiver_key)):
+            raise ValueError(f"receiver {payout.receiver} has never had receiver_key {payout.receiver_key}, which belongs to the accounts {accounts}")

@@ -10,6 +10,7 @@ Document = dict[str, Any]
 class Network:
     genesis_hash: str
     account_count: int
+    genesis_account_count: int
     endpoints: list[str]
 
 
@@ -61,7 +62,8 @@ class StatementPage:
 
 
 def parse_network(document: Document) -> Network:
-    return Network(document["genesis_hash"], document["account_count"], [endpoint["api_url"] for endpoint in document["endpoints"]])
+    endpoints = [endpoint["api_url"] for endpoint in document["endpoints"]]
+    return Network(document["genesis_hash"], document["account_count"], document["genesis_account_count"], endpoints)
 
 
 def parse_account(document: Document) -> Account:

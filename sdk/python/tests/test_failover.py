@@ -82,7 +82,7 @@ class NonceStoreTest(unittest.TestCase):
         first, second = Payout(7, 2, 10), Payout(3, 2, 2**64 - 1)
         self.assertEqual(FileNonceStore(path).assign_nonce("payer", first, lambda: 40), (first, 40))
         with path.open("ab") as file:
-            file.write(b'\0\0\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec')
+            file.write(b'\0\0unt": "1"}\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec')
         store = FileNonceStore(path)
         self.assertEqual(store.assign_nonce("payer", second, lambda: 0), (second, 41))
         self.assertEqual(store.assign_nonce("payer", Payout(7, 5, 5), lambda: 0), (first, 40))

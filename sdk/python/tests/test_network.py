@@ -10,7 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from snownet import Client, FileNonceStore, Payer, Payout, RefusedError, Signer
+from snownet import ChainReplacedError, Client, FileNonceStore, Payer, Payout, RefusedError, Signer
 
 BALANCE = 1_000_000
 
@@ -81,6 +81,13 @@ class NetworkTest(unittest.TestCase):
         self.assertEqual((account.balance, account.public_key), (30, second.public_key))
         self.assertEqual([entry.kind for entry in itertools.islice(self.client.follow_statement(10), 3)], ["open_account", "set_key", "transfer"])
 
+        payer = Payer(self.client, self.create_signer(7), 7, FileNonceStore(f"{self.directory}/nonces-of-7"))
+        with self.assertRaisesRegex(ValueError, "as receiver_key"):
+            payer.pay_once(Payout(1, 10, 5))
+        for key in (first, second):
+            self.assertEqual(payer.pay_once(Payout(1, 10, 5, key.public_key)).status, "accepted")
+        self.assertEqual(self.client.get_account(10).balance, 35)
+
     def test_wrong_token_is_refused(self):
         with self.assertRaisesRegex(RefusedError, "unauthorized"):
             self.connect_client(token="wrong").get_network()
@@ -95,3 +102,34 @@ class NetworkTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "already belongs"):
             payer.pay_once(Payout(1, 6, 1))
         self.assertEqual(self.client.get_account(5).next_nonce, 1)
+
+
+class RestoreTest(unittest.TestCase):
+    def run_command(self, *arguments):
+        return json.loads(subprocess.check_output([os.environ["SNOWNET_BINARY"], "--dir", f"{self.directory}/network", "--json", *arguments]))
+
+    def connect_client(self, **options):
+        return self.enterContext(Client([node["api_url"] for node in self.run_command("status")["nodes"]], **options))
+
+    def test_repeated_payout_does_not_pay_the_next_owner_of_its_index(self):
+        self.directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.addCleanup(self.run_command, "down", "--delete")
+        self.run_command("up", "--nodes", "1", "--accounts", "10", "--depth", "8", "--snapshot-interval", "20")
+        self.run_command("backup", f"{self.directory}/backup")
+        client, store = self.connect_client(), FileNonceStore(f"{self.directory}/nonces")
+        signer = Signer(client.get_network().genesis_hash, self.run_command("keys", "export", "1")["keys"][0]["seed"])
+        first_key, second_key = (Signer(signer.genesis_hash, secrets.token_hex(32)).public_key for _ in range(2))
+        payout = Payout(1, self.run_command("account", "open", "--from", "2", "--public-key", first_key)["account"], 5, first_key)
+        self.assertEqual(Payer(client, signer, 1, store).pay_once(payout).status, "accepted")
+
+        self.run_command("down", "--delete")
+        self.run_command("restore", f"{self.directory}/backup", "--nodes", "1")
+        self.assertEqual(self.run_command("account", "open", "--from", "2", "--public-key", second_key)["account"], payout.receiver)
+        client = self.connect_client(position=client.position)
+        payer = Payer(client, signer, 1, store)
+        with self.assertRaises(ChainReplacedError):
+            payer.pay_once(payout)
+        client.acknowledge_chain_replacement()
+        with self.assertRaisesRegex(ValueError, "has never had"):
+            payer.pay_once(payout)
+        self.assertEqual(client.get_account(payout.receiver).balance, 0)

@@ -96,6 +96,16 @@ export class Client {
     return parseAccount(await this.#readDocument(`/v1/accounts/${encodeURIComponent(account)}`, {}));
   }
 
+  /** Returns the accounts that an opening or a replacement has given `publicKey`, even if they have another key now. */
+  async findAccounts(publicKey: string): Promise<number[]> {
+    const accounts: number[] = [];
+    for (let page: Document = { next: 0, has_more: true }; page.has_more; ) {
+      page = await this.#readDocument("/v1/account-changes", { public_key: publicKey, from: `${page.next}` });
+      accounts.push(...page.changes.map((change: Document) => change.to));
+    }
+    return accounts;
+  }
+
   /** Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `hasMore`. */
   async getStatement(account: number, { after, limit = 100 }: { after?: string; limit?: number } = {}): Promise<StatementPage> {
     return parseStatementPage(await this.#readDocument(`/v1/accounts/${encodeURIComponent(account)}/transfers`, { after, limit: `${limit}` }));

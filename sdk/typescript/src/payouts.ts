@@ -11,6 +11,8 @@ export interface Payout {
   reference: bigint;
   receiver: number;
   amount: bigint;
+  /** A public key that `receiver` has or has had. An opened account needs one, since a recovery can give its index to another. */
+  receiverKey?: string;
 }
 
 export interface Assignment {
@@ -30,7 +32,8 @@ export interface NonceStore {
  * A NonceStore for one account, in an append-only file on a local disk. Processes can share the file.
  *
  * Each record is a newline and a JSON object. The first has `payer_id` and `first_nonce`. The others get their nonces in the
- * order in which their references first appear. A record that does not parse was never synced, and so was never used.
+ * order in which their references first appear. A power loss can zero any unsynced bytes, so a record ends at a zero
+ * byte. One that does not parse was never synced, and so was never used.
  */
 export class FileNonceStore implements NonceStore {
   readonly #path: string;
@@ -74,7 +77,7 @@ export class FileNonceStore implements NonceStore {
   #addRecord(line: string): void {
     let record;
     try {
-      record = JSON.parse(line.replace(/\0+$/, ""));
+      record = JSON.parse(line.split("\0", 1)[0]!);
     } catch {
       return;
     }
@@ -89,6 +92,8 @@ export class FileNonceStore implements NonceStore {
 
 /** Pays from `account`, whose nonces only Payers with this `store` may use. */
 export class Payer {
+  #genesisAccountCount?: number;
+
   constructor(
     private readonly client: Client,
     private readonly signer: Signer,
@@ -103,12 +108,22 @@ export class Payer {
     const signTransfer = (nonce: bigint) => this.signer.signTransfer({ sender: this.account, receiver, amount, nonce, reference });
     // This checks the values before they take a nonce.
     signTransfer(0n);
-    await this.client.getAccount(receiver);
+    await this.#checkReceiver(payout);
     const getFirstNonce = async () => (await this.client.getAccount(this.account)).nextNonce;
     const { payout: stored, nonce } = await this.store.assignNonce(`${this.signer.genesisHash}:${this.account}`, payout, getFirstNonce);
     if (stored.receiver !== receiver || stored.amount !== amount) {
       throw new RangeError(`reference ${reference} already belongs to a payout of ${stored.amount} to account ${stored.receiver}`);
     }
     return this.client.submitTransaction(signTransfer(nonce));
+  }
+
+  /** The result holds for the submission too, which carries the position of these reads. */
+  async #checkReceiver({ receiver, receiverKey }: Payout): Promise<void> {
+    const { publicKey } = await this.client.getAccount(receiver);
+    this.#genesisAccountCount ??= (await this.client.getNetwork()).genesisAccountCount;
+    if (receiver < this.#genesisAccountCount || receiverKey === publicKey) return;
+    if (!receiverKey) throw new RangeError(`receiver ${receiver} is an opened account; expected one of its public keys as receiverKey`);
+    const accounts = await this.client.findAccounts(receiverKey);
+    if (!accounts.includes(receiver)) throw new RangeError(`receiver ${receiver} has never had receiverKey ${receiverKey}, which belongs to the accounts [${accounts}]`);
   }
 }

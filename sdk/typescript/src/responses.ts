@@ -5,6 +5,7 @@ export type Document = Record<string, any>;
 export interface Network {
   genesisHash: string;
   accountCount: number;
+  genesisAccountCount: number;
   endpoints: string[];
 }
 
@@ -49,8 +50,9 @@ export interface StatementPage {
   hasMore: boolean;
 }
 
-export function parseNetwork({ genesis_hash, account_count, endpoints }: Document): Network {
-  return { genesisHash: genesis_hash, accountCount: account_count, endpoints: endpoints.map((endpoint: Document) => endpoint.api_url) };
+export function parseNetwork({ genesis_hash, account_count, genesis_account_count, endpoints }: Document): Network {
+  const urls = endpoints.map((endpoint: Document) => endpoint.api_url);
+  return { genesisHash: genesis_hash, accountCount: account_count, genesisAccountCount: genesis_account_count, endpoints: urls };
 }
 
 export function parseAccount({ balance, next_nonce, public_key, accepted_height }: Document): Account {

@@ -76,7 +76,7 @@ test("nonces survive a torn record and a rival header", async (t) => {
   t.after(() => rmSync(directory, { recursive: true }));
   const [first, second] = [{ reference: 7n, receiver: 2, amount: 10n }, { reference: 3n, receiver: 2, amount: 2n ** 64n - 1n }];
   assert.deepEqual(await new FileNonceStore(`${directory}/nonces`).assignNonce("payer", first, async () => 40n), { payout: first, nonce: 40n });
-  appendFileSync(`${directory}/nonces`, '\0\0\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec');
+  appendFileSync(`${directory}/nonces`, '\0\0unt": "1"}\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec');
   const store = new FileNonceStore(`${directory}/nonces`);
   assert.deepEqual(await store.assignNonce("payer", second, async () => 0n), { payout: second, nonce: 41n });
   assert.deepEqual(await store.assignNonce("payer", { ...first, amount: 5n }, async () => 0n), { payout: first, nonce: 40n });

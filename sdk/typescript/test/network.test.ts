@@ -87,6 +87,13 @@ test("it opens an account and replaces its key", async (t) => {
   await assert.rejects(client.submitTransaction(first.signTransfer({ sender: 10, receiver: 4, amount: 20n, nonce: 2n })), { code: "key_replaced" });
   const { balance, publicKey } = await client.getAccount(10);
   assert.deepEqual([balance, publicKey], [30n, second.publicKey]);
+
+  const payer = new Payer(client, await createSigner(client, 7), 7, new FileNonceStore(`${directory}/nonces-of-7`));
+  const payTo = (receiverKey?: string) => payer.payOnce({ reference: 1n, receiver: 10, amount: 5n, receiverKey });
+  await assert.rejects(payTo(), /as receiverKey/);
+  await assert.rejects(payTo(funder.publicKey), /has never had/);
+  for (const key of [first, second]) assert.equal((await payTo(key.publicKey)).status, "accepted");
+  assert.equal((await client.getAccount(10)).balance, 35n);
 });
 
 test("a wrong token is refused", async (t) => {
