@@ -20,6 +20,8 @@ const (
 	latencySampleCount, maxDoublings   = 128, 4
 	// With minDeferringCount transfers open, a first resend waits for latencyFactor times the recent latency, up to maxDeferredAge.
 	latencyLifetime, latencyFactor, maxDeferredAge, minDeferringCount = 100 * time.Millisecond, 1.75, 1300 * time.Millisecond, 128
+	// A node is productive if it got a transfer decided within productiveTime of the last one that did.
+	productiveTime, maxProductiveCount = 150 * time.Millisecond, 32
 	// A late node is suspended for suspensionTimeouts, or until it gets a transfer decided in time.
 	suspensionTimeouts = 16
 	// Resends earn resendRatio tokens for each answer, and minResendRate a second.
@@ -36,10 +38,10 @@ type endpoint struct {
 	// The node held window transfers at its last refusal, and gets more from resumeAt on, if that is not 0.
 	window   int
 	resumeAt time.Duration
-	// lastDecidedSend is the time of the latest send that the node has got decided.
-	lastDecidedSend time.Duration
-	suspendedUntil  time.Duration
-	suspensionCount int
+	// lastDecidedSend is the time of the latest send that the node has got decided, and lastDecidedAt that of its last such answer.
+	lastDecidedSend, lastDecidedAt time.Duration
+	suspendedUntil                 time.Duration
+	suspensionCount                int
 }
 
 // failoverState is what the clients know about the network.
@@ -51,6 +53,9 @@ type failoverState struct {
 	// The decisions up to lastDecidedAt had the mean latency latencySum/latencyWeight, in which older ones weigh less.
 	lastDecidedAt             time.Duration
 	latencySum, latencyWeight float64
+	// productive has the last nodes that got a transfer decided, which take resends in turn.
+	productive     []*node
+	productiveTurn int
 }
 
 // nodePair is the two nodes between which a pool alternates, for one check or sendsPerPair transfers.
@@ -108,9 +113,30 @@ func (c *Cluster) drawEntryNode(r *request) (best *node) {
 	return best
 }
 
+// findProductiveNode returns, for a transfer that later ones have overtaken, a node that has just got one decided, or nil.
+// Unlike a random one, it cannot be as sick as the holder.
+func (c *Cluster) findProductiveNode(r *request) *node {
+	f := &c.clients.failover
+	if r.holder == nil || !r.holder.isHeard() || f.lastDecidedSend < r.lastSentAt {
+		return nil
+	}
+	for range f.productive {
+		f.productiveTurn++
+		n := f.productive[f.productiveTurn%len(f.productive)]
+		isProductive := f.lastDecidedAt-n.endpoint.lastDecidedAt < productiveTime && !slices.Contains(r.entryNodes, n)
+		if isProductive && n.seemsServing() && !n.status.IsBusy && c.now >= n.endpoint.suspendedUntil && n.endpoint.hasRoom(c.now, c.now-r.sentAt >= urgentAge) {
+			return n
+		}
+	}
+	return nil
+}
+
 // submitRequest sends r to another node, and reports whether it found one.
 func (c *Cluster) submitRequest(r *request) bool {
-	n := c.drawEntryNode(r)
+	n := c.findProductiveNode(r)
+	if n == nil {
+		n = c.drawEntryNode(r)
+	}
 	if n == nil {
 		return false
 	}
@@ -156,7 +182,9 @@ func (c *Cluster) noteAnswer(n *node, r *request, answeredAt time.Duration) {
 			factor := math.Exp(-float64(c.now-f.lastDecidedAt) / float64(latencyLifetime))
 			f.latencySum, f.latencyWeight = f.latencySum*factor+float64(latency), f.latencyWeight*factor+1
 		}
-		f.lastDecidedAt = c.now
+		if f.lastDecidedAt, e.lastDecidedAt = c.now, c.now; !slices.Contains(f.productive, n) {
+			f.productive = append(f.productive[max(len(f.productive)+1-maxProductiveCount, 0):], n)
+		}
 		if f.latencies = append(f.latencies, answeredAt-r.lastSentAt); answeredAt-r.lastSentAt <= f.timeout {
 			e.suspendedUntil, e.suspensionCount = 0, 0
 		}
