@@ -60,6 +60,9 @@ func runSeedCatchingPanic(seed uint64, options SeedOptions) (err error) {
 func formatCommand(seed uint64, options SeedOptions) string {
 	command := fmt.Sprintf("snownet sim --family %s --seed %d --seeds 1 --min-nodes %d --max-nodes %d --roster-changes=%t --short-terms=%t",
 		options.Family, seed, options.MinNodes, options.MaxNodes, options.RosterChanges, options.ShortTerms)
+	if options.HasHypervisor {
+		command += " --steal"
+	}
 	for _, setting := range options.TimingSettings {
 		command += " --timing " + setting
 	}
