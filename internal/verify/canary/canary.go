@@ -219,5 +219,10 @@ func (r metricRule) measure(usable sample) Metric {
 		metric.Change = usable.estimateDifference(values)
 	}
 	metric.Baseline, metric.Candidate = usable.estimateMean(values, baselineSide), usable.estimateMean(values, candidateSide)
+	for _, mean := range []*Interval{metric.Baseline, metric.Candidate} {
+		if mean != nil && metric.IsRelative { // Only the heap can shrink.
+			mean.Lower = max(0, mean.Lower)
+		}
+	}
 	return metric
 }
