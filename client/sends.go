@@ -12,6 +12,8 @@ const (
 	// bounds its old ones, which an urgent one may have to wait behind: under 100 ms of a node's work.
 	maxUnanswered        = 1 << 14
 	maxUnansweredBacklog = 1 << 10
+	// A faster node may hold as many old transfers as it has lately decided in backlogLatency.
+	backlogLatency = 600 * time.Millisecond
 	// backlogReserve further old transfers may be sent for accounts that have fewer than
 	// backlogReservePerAccount on the stream, so that one account cannot exclude the others.
 	backlogReserve           = 128
@@ -38,12 +40,15 @@ type sendTable struct {
 	activeCount, backlogCount int
 	backlogCountByAccount     map[uint32]int
 	nextExpiryAt              time.Duration
+	// recentDecisions counts the decisions, and decays in backlogLatency.
+	recentDecisions float64
 }
 
 func (t *sendTable) hasRoom(entry *submission, now time.Duration) bool {
-	return t.activeCount < maxUnanswered && (!entry.isBacklog(now) || t.backlogCount < maxUnansweredBacklog ||
-		entry.isWoken && t.backlogCount < maxUnansweredBacklog+wokenReserve ||
-		t.backlogCount < maxUnansweredBacklog+backlogReserve && t.backlogCountByAccount[entry.transfer.From] < backlogReservePerAccount)
+	limit := max(maxUnansweredBacklog, min(int(t.recentDecisions), maxUnanswered/2))
+	return t.activeCount < maxUnanswered && (!entry.isBacklog(now) || t.backlogCount < limit ||
+		entry.isWoken && t.backlogCount < limit+wokenReserve ||
+		t.backlogCount < limit+backlogReserve && t.backlogCountByAccount[entry.transfer.From] < backlogReservePerAccount)
 }
 
 func (t *sendTable) updateCounts(sent send, change int) {

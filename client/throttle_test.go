@@ -60,3 +60,12 @@ func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
 	require.Less(t, countGaps(), 50)
 	require.Less(t, s.countDuplicates(), capacity/5)
 }
+
+func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
+	s := newScript(t, 1, 0)
+	for range 100 * maxUnansweredBacklog {
+		s.addSubmission(&submission{createdAt: s.now - 5*time.Second, callback: func(Answer) {}, transfer: Transfer{Payment: Payment{Nonce: uint64(s.stats.Outstanding)}}})
+	}
+	s.advance(8 * time.Second)
+	require.Greater(t, s.peers[0].readCount, 40*maxUnansweredBacklog, "the fixed limit allows 20 times itself in 8 s")
+}

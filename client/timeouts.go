@@ -96,7 +96,7 @@ func (p *Pool) recordDecision(s *stream, index uint64, sent send, now time.Durat
 		p.lastLocalSend, p.isSiteStuck = max(p.lastLocalSend, sentAt), false
 	}
 	p.lastDecidedSend, p.lastDecidedAt, s.lastDecidedAt = max(p.lastDecidedSend, sentAt), now, now
-	s.lastDecidedIndex, p.decisionCount = max(s.lastDecidedIndex, index), p.decisionCount+1
+	s.lastDecidedIndex, p.decisionCount, s.recentDecisions = max(s.lastDecidedIndex, index), p.decisionCount+1, s.recentDecisions+1
 	// The samples are thinned to span about one latency, and not only the end of the last block.
 	if p.skipCount--; p.skipCount < 0 {
 		p.latencies[p.sampleCount%latencySampleCount] = now - sentAt
@@ -126,12 +126,13 @@ func (p *Pool) checkStreams(now time.Duration) {
 	}
 	minTokens := minResendRate * resendTokenLifetime.Seconds()
 	p.resendTokens = minTokens + (p.resendTokens-minTokens)*math.Exp(-float64(now-p.lastCheck)/float64(resendTokenLifetime))
+	decisionFactor := math.Exp(-float64(now-p.lastCheck) / float64(backlogLatency))
 	if p.lastCheck = now; now-p.lastDecidedAt > p.timeout/2 {
 		p.resendTokens = min(p.resendTokens, minTokens) // A few resends show whether any node gets transfers decided.
 	}
 
 	for _, open := range p.streams {
-		if now-open.lastSent > keepAliveInterval {
+		if open.recentDecisions *= decisionFactor; now-open.lastSent > keepAliveInterval {
 			open.needsProbe = true
 			open.startWrite(now)
 		}
