@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/forward"
 	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
@@ -33,6 +34,11 @@ func (h *holder) addVerifier(signatureBudget int, load liveness.Load) *verificat
 	verifier := verification.New(h.Context, h.Chain, h.Peers, &verdict.Authority{Key: key, Machine: uint64(h.Self.ID), PublicKeys: accounts})
 	h.Forwarder = forward.New(h.Context, h.Chain, h.Peers, verifier)
 	return verifier
+}
+
+// exceedBudget shows verifier a block with one second of its budget.
+func exceedBudget(verifier *verification.Verifier, budget int) {
+	verifier.NoteChanges(&consensus.Changes{Held: []*consensus.Node{{Block: &chain.Block{Transfers: make([]chain.Transfer, budget)}}}})
 }
 
 func TestProposerGathersTheVerdictsThatBatchesLack(t *testing.T) {
@@ -65,7 +71,7 @@ func TestSaturatedNetworkGetsTransfersWithoutVerdictsOnlyWithinTheBudget(t *test
 	const budget, offeredCount, seconds = 1000, 4096, 4
 	for load, isLimited := range map[liveness.Load]bool{liveness.MediumLoad: false, liveness.HighLoad: true} {
 		h := newProposingHolder(t)
-		h.addVerifier(budget, load).Gather(make([]chain.Transfer, budget))
+		exceedBudget(h.addVerifier(budget, load), budget)
 		for range offeredCount / message.TransfersPerMessage {
 			h.receiveBatch(chain.Batch{Transfers: h.newTransfers(message.TransfersPerMessage)}, 0)
 		}
@@ -86,7 +92,7 @@ func TestSaturatedNetworkGetsTransfersWithoutVerdictsOnlyWithinTheBudget(t *test
 
 func TestSaturatedCollectorKeepsTransfersThatCloseGapsInBatches(t *testing.T) {
 	h := newHolderAtGapLimit(t, 9)
-	h.addVerifier(10, liveness.HighLoad).Gather(make([]chain.Transfer, 10))
+	exceedBudget(h.addVerifier(10, liveness.HighLoad), 10)
 	closing, opening := newTransfer(1, 101), newTransfer(1, nextNonceAtLimit+100)
 	h.receiveTransfer(closing, 0)
 	h.receiveTransfer(opening, 0)
