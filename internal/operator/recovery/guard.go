@@ -103,7 +103,7 @@ func (g quorumGuard) describeUnreadable(names []string) error {
 }
 
 // listUnreadRosters returns the roster of an epoch that began after the plan's chain, and may be running.
-// If its members are unknown, any node may be one.
+// If its members are unknown, any node may be one, unless isOutsideEpoch holds.
 func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
 	if plan.knownEpoch <= plan.start.ParentEpoch {
 		return nil
@@ -116,7 +116,7 @@ func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
 		return [][]chain.Validator{members}
 	}
 	for _, node := range g.Filter(inventory.NodeStatus.IsPresent) {
-		if (node.Health != inventory.HealthStopped || g.unreadable[node.Name] != "") && !slices.Contains(g.destroyedNodes, node.Name) {
+		if (node.Health != inventory.HealthStopped || g.unreadable[node.Name] != "") && !slices.Contains(g.destroyedNodes, node.Name) && !isOutsideEpoch(node, plan.knownEpoch) {
 			members = append(members, chain.Validator{Name: node.Name})
 		}
 	}
@@ -124,6 +124,12 @@ func (g quorumGuard) listUnreadRosters(plan *Plan) [][]chain.Validator {
 		return nil
 	}
 	return [][]chain.Validator{members}
+}
+
+// isOutsideEpoch reports whether node is unmanaged and reports a head of an earlier epoch. No recovery writes
+// to its disk, so it can enter epoch only by a join that the other members accept.
+func isOutsideEpoch(node inventory.NodeStatus, epoch uint32) bool {
+	return node.Unmanaged && isOnChain(node) && node.Detail.Epoch != nil && node.AcceptedHeight > 0 && *node.Detail.Epoch < epoch
 }
 
 // checkRoster fails if the members that are not known to be stopped or destroyed are a quorum. A node with

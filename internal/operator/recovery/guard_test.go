@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -73,6 +74,24 @@ func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 	require.NoError(t, guard.checkPlan(plan))
 	guard.destroyedNodes, guard.recorded.Members = nil, []string{"n0", "n1", "n2"}
 	require.NoError(t, guard.checkPlan(plan), "the first recovery was interrupted")
+}
+
+func TestInterruptedAnnouncementIsRepeatedBesideAnUnmanagedValidator(t *testing.T) {
+	for name, test := range map[string]struct {
+		status    client.Status
+		isRefused bool
+	}{
+		"earlier epoch":   {client.Status{Epoch: new(uint32(0)), AcceptedHeight: 9}, false},
+		"announced epoch": {client.Status{Epoch: new(uint32(1)), AcceptedHeight: 9}, true},
+		"empty disk":      {client.Status{Epoch: new(uint32(0))}, true},
+		"unknown epoch":   {client.Status{}, true},
+	} {
+		guard, plan := buildSituation("iiiii")
+		plan.knownEpoch, guard.Nodes[4].Unmanaged = 1, true
+		test.status.Health, test.status.ValidatorID = client.HealthStalled, plan.rosters[0][4].ID.String()
+		guard.Nodes[4].SetDetail(&test.status)
+		require.Equal(t, test.isRefused, errors.Is(guard.checkPlan(plan), inventory.ErrLiveQuorum), name)
+	}
 }
 
 func TestUnreadableDisksAreLostOnlyIfTheyAreNoQuorumAndNotFull(t *testing.T) {
