@@ -43,8 +43,10 @@ func (p *Pool) followsBacklog(entry *submission, now time.Duration) bool {
 	return queue != nil && len(queue.entries) > 0
 }
 
-// isOnlyCongested reports whether the node of holder is late for the same reason that keeps other transfers queued. A
-// resend would then take the room of a first send.
-func (p *Pool) isOnlyCongested(holder *stream, now time.Duration) bool {
-	return now < p.congestedUntil && holder.isHealthy() && now-holder.lastDecidedAt < promisedLatency
+// isOnlyCongested reports whether entry is late for the same reason that keeps other transfers queued, or has only
+// been overtaken in a slow network. A resend would then take the room of a first send.
+func (p *Pool) isOnlyCongested(entry *submission, now time.Duration) bool {
+	holder := entry.holder
+	isOvertaken := p.timeout >= maxTimeout && holder.lastDecidedIndex > entry.sendIndex && len(p.timers) >= minDeferringCount
+	return (now < p.congestedUntil || isOvertaken) && holder.isHealthy() && now-holder.lastDecidedAt < promisedLatency
 }

@@ -211,7 +211,7 @@ func (p *Pool) resendOverdue(entry *submission, now time.Duration) (isResent boo
 		target = p.findOtherStream(entry, holder, rankRemote, now)
 		entry.wasExempt = entry.wasExempt || target != nil
 	}
-	if target == nil && p.resendTokens >= 1 && !p.isOnlyCongested(holder, now) {
+	if target == nil && p.resendTokens >= 1 && !p.isOnlyCongested(entry, now) {
 		if target = p.findOtherStream(entry, holder, rankSuspended, now); target != nil {
 			p.resendTokens--
 		}

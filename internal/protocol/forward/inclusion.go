@@ -72,6 +72,13 @@ func (f *Forwarder) isQueuedAtCollector(l *link, entry *mempool.Entry) bool {
 	return l == &f.pending && hasBacklog && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
 }
 
+// isQueuedInOverload reports whether an overdue entry may be missing only because saturated machines pass it on, or
+// its block to this node, late. A second copy would add to the blocks.
+func (f *Forwarder) isQueuedInOverload(entry *mempool.Entry) bool {
+	hasBacklog := f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < maxInclusionTimeout
+	return hasBacklog && f.peers.IsSaturated() && entry.IsOverdue(f.step.Now) && f.step.Now-entry.Route.SentAt < maxInclusionTimeout
+}
+
 // checkEntries acts on the taken transfers that should be in a block by now.
 func (f *Forwarder) checkEntries(l *link) {
 	if l.Len() == 0 {
@@ -124,7 +131,7 @@ func (f *Forwarder) checkEntries(l *link) {
 			l.scheduleCheck(entry, route.CheckAt)
 		case f.hasCollectorFailed(l, entry):
 			late = append(late, entry)
-		case f.isCrowdedOut(l, entry):
+		case f.isCrowdedOut(l, entry) || f.isQueuedInOverload(entry):
 			route.PromisedHeight = 0
 			l.scheduleCheck(entry, now+f.getInclusionTimeout(l, entry))
 		case isBehind || f.isQueuedAtCollector(l, entry):

@@ -104,3 +104,14 @@ func TestSaturatedCollectorKeepsTransfersThatCloseGapsInBatches(t *testing.T) {
 	}
 	require.Equal(t, map[uint64]bool{closing.Nonce: true, opening.Nonce: false}, isBatched)
 }
+
+func TestSaturatedNetworkGetsNoEarlyResendOfAnOverdueTransfer(t *testing.T) {
+	for load, expectedCount := range map[liveness.Load]int{liveness.LowLoad: 2, liveness.HighLoad: 1} {
+		h := newHolder(parttest.New(t, 9))
+		h.addVerifier(7000, load)
+		h.extendChain(t, chain.FlagBacklog)
+		h.receiveTransfer(newTransfer(1, 0), overdueAge)
+		sent := slices.DeleteFunc(h.run(3500*time.Millisecond, nil), func(batch sentBatch) bool { return batch.Stamp == 0 || len(batch.Ages) == 0 })
+		require.Len(t, sent, expectedCount)
+	}
+}
