@@ -60,3 +60,8 @@ Loss alone set no [degraded flag](degraded-links.md). A node that loses a quarte
 
 "After" had `busy` without the wait. That made a paused fifth about 150 ms slower, since healthy nodes lose as many queries until they suspect it. A flag after 500 ms gained nothing certain.
 **The first two seconds of a slow or lossy fifth still miss 2 s in some seeds.** In the worst, a takeover's ballot took 1.2 s, before the flags had spread.
+With all changes, the slowest transfers of three seeds took 1,868 to 2,201 ms with a slow fifth, and 1,801 to 2,115 ms with a lossy one. Resending at once what a degraded collector holds changed neither.
+
+## Three sick nodes in a row, in the simulator
+
+Two sickness seeds with over 500 validators missed 2 s because a transfer met sick entry nodes in a row. The simulated client resent through a random node, while the Pool uses one that has just got a transfer decided. The model now does too.

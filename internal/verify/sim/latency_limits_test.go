@@ -39,6 +39,7 @@ func TestP3OnSaturatedCores(t *testing.T) {
 	}{
 		"after a heal":        {"three-way", 1},
 		"a fifth is paused":   {"pause-fifth", 1},
+		"a fifth is slow":     {"slow-fifth", 1},
 		"a racer is paused":   {"pause-fifth", 3},
 		"load above capacity": {"burst", 1},
 	} {
