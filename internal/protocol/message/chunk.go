@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A block is split once for each minSplitSize bytes, until every tree has a chunk. Each further message costs a
-	// machine as much as 35 KB. Beyond that, chunks have up to maxChunkSize bytes, so that the hops overlap.
-	minSplitSize, maxChunkSize = 64 << 10, 128 << 10
+	// A block is split once for each minSplitSize bytes, up to half as many chunks as there are trees, since each further message costs
+	// a machine as much as 35 KB. Above minFullSplitSize every tree has as many, of up to maxChunkSize bytes, so that the hops overlap.
+	minSplitSize, minFullSplitSize, maxChunkSize = 64 << 10, 512 << 10, 128 << 10
 	// MaxChunkCount is the number of bits in a ChunkSet.
 	MaxChunkCount = 32
 	// chunkTrailerSize is the part of a descriptor after the header.
@@ -40,8 +40,8 @@ func (s ChunkSet) Count() int { return bits.OnesCount32(uint32(s)) }
 // CountChunks returns the number of chunks of a block with blockSize bytes. It is 1 for a block that travels whole.
 func CountChunks(blockSize int) int {
 	divideUp := func(divisor int) int { return (blockSize + divisor - 1) / divisor }
-	if count := divideUp(minSplitSize); count <= relay.TreeCount {
-		return count
+	if blockSize <= minFullSplitSize {
+		return min(divideUp(minSplitSize), relay.TreeCount/2)
 	}
 	return min(relay.TreeCount*divideUp(relay.TreeCount*maxChunkSize), MaxChunkCount)
 }

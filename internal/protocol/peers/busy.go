@@ -100,7 +100,7 @@ func (v *View) openChunkStreams() {
 	}
 	v.streamsRefreshedAt = v.step.Now
 	slots := v.topology.ListRootPeers()
-	// While chunks flow, the streams in use are open, and a delegate cannot predict the choices of its root.
+	// While chunks flow in every tree, the streams in use are open, and a delegate cannot predict the choices of its root.
 	if tip := v.chain.GetTip(); tip.Block == nil || message.CountChunks(len(tip.Block.Bytes())) < relay.TreeCount {
 		slots = append(slots, v.topology.ListChunkPeers()...)
 	}

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// TreeCount trees each carry a quarter of a large block.
-	TreeCount = 4
+	// TreeCount trees each carry an eighth of the largest blocks. With four, a relay sent 3.5 blocks and saturated at 50,000 transfers/s.
+	TreeCount = 8
 	// BlockFanout and ChunkFanout bound the machines to which a node sends a piece within its site. A sender's
 	// copies go out one after another. Chunks reach 182 machines in two hops, and whole blocks 399 in three.
 	BlockFanout, ChunkFanout = 7, 13
@@ -31,7 +31,7 @@ const (
 	minReplacementCount = 4
 )
 
-// The machine with the lowest sum of these costs becomes a delegate. Each tree has its own quarter of a part, or all would choose the same one.
+// The machine with the lowest sum of these costs becomes a delegate. Each tree has its own share of a part, or all would choose the same one.
 const loadedCost, otherTreeCost, secondRoleCost, busyCost = 1, 2, 3, 6
 
 // Route selects the tree for one piece.
@@ -158,20 +158,7 @@ func (t *Topology) splitRange(route Route, assignment Assignment) [][]*machine {
 // planPart returns the hop to the delegate of part or, if it has none, one to each of its machines.
 func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
 	needsPiece := func(m *machine) bool { return m.isLive() && !m.holdsSlot(t.Self) && !m.holdsSlot(route.Origin) }
-	roots := route.listRoots(t.getSites()[0])
-	start, end := route.Tree*len(part)/TreeCount, (route.Tree+1)*len(part)/TreeCount
-	delegate := findBest(part, start, func(m *machine) (cost int, isAllowed bool) {
-		if cost = m.getLoadCost(); route.IsChunk && m.rootCount > 0 {
-			cost += secondRoleCost
-		}
-		if route.IsChunk && !slices.Contains(part[start:end], m) {
-			cost += otherTreeCost
-		}
-		if t.HasHeavyRole != nil && slices.ContainsFunc(m.liveSlots, t.HasHeavyRole) {
-			cost += secondRoleCost
-		}
-		return cost, needsPiece(m) && !slices.Contains(roots, m)
-	})
+	delegate := t.chooseDelegate(route, part, needsPiece)
 	if delegate != nil && len(part) > 1 {
 		return []Hop{t.newHop(delegate, Assignment{First: part[0].slots[0], End: part[len(part)-1].slots[0] + 1})}
 	}
@@ -181,6 +168,33 @@ func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
 		}
 	}
 	return hops
+}
+
+// chooseDelegate returns the best machine of part that needs the piece, or nil. It first repeats the choices of the lower trees.
+func (t *Topology) chooseDelegate(route Route, part []*machine, needsPiece func(*machine) bool) (delegate *machine) {
+	costs, roots := make([]int, len(part)), route.listRoots(t.getSites()[0])
+	for index, m := range part {
+		if costs[index] = m.getLoadCost(); route.IsChunk && m.rootCount > 0 {
+			costs[index] += secondRoleCost
+		}
+		if t.HasHeavyRole != nil && slices.ContainsFunc(m.liveSlots, t.HasHeavyRole) {
+			costs[index] += secondRoleCost
+		}
+	}
+	for tree := range route.Tree + 1 {
+		start, end := tree*len(part)/TreeCount, (tree+1)*len(part)/TreeCount
+		delegate = findBest(part, start, func(m *machine) (cost int, isAllowed bool) {
+			index := slices.Index(part, m)
+			if cost = costs[index]; route.IsChunk && (index < start || index >= end) {
+				cost += otherTreeCost
+			}
+			return cost, needsPiece(m) && (tree < route.Tree || !slices.Contains(roots, m))
+		})
+		if delegate != nil {
+			costs[slices.Index(part, delegate)] += secondRoleCost
+		}
+	}
+	return delegate
 }
 
 // computePartSize returns the size of the parts that reach machineCount machines in the fewest hops, and then with the least fanout.

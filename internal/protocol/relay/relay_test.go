@@ -86,7 +86,7 @@ func TestEveryLiveMemberIsReachedAtBoundedCost(t *testing.T) {
 	})
 }
 
-func TestLargeBlockEntersMostMachinesOnceAndNoneSendsItMoreThanFourTimes(t *testing.T) {
+func TestLargeBlockEntersMostMachinesOnceAndNoneSendsItMoreThanTwice(t *testing.T) {
 	for _, nodeCount := range []int{24, 96, 600, 2000} {
 		network := newTestNetwork(nodeCount, 3, 4, func(roster.Slot) (bool, bool) { return true, false })
 		sentCounts, chunkCount := map[uint64]int{}, 0
@@ -97,7 +97,7 @@ func TestLargeBlockEntersMostMachinesOnceAndNoneSendsItMoreThanFourTimes(t *test
 			}
 		}
 		for machine, count := range sentCounts {
-			require.LessOrEqual(t, count, 4*TreeCount, "machine %d of %d validators", machine, nodeCount)
+			require.LessOrEqual(t, count, 2*TreeCount, "machine %d of %d validators", machine, nodeCount)
 		}
 		require.Less(t, float64(chunkCount)/TreeCount, 1.2*float64(nodeCount/4))
 	}
@@ -129,12 +129,12 @@ func TestMachinesWithSpareCPURelayEvenIfMostHaveNone(t *testing.T) {
 	for machine, count := range sentCounts {
 		member := network.getMember(roster.Slot(machine - 1))
 		require.False(t, member.IsBusy, "machine %d sends", machine)
-		require.LessOrEqual(t, count, 2*ChunkFanout, "machine %d", machine)
+		require.LessOrEqual(t, count, 3*ChunkFanout, "machine %d", machine)
 		if member.IsLoaded {
 			loadedCount++
 		}
 	}
-	require.Less(t, loadedCount, len(sentCounts)/5)
+	require.Less(t, 2*loadedCount, len(sentCounts))
 }
 
 func TestEachNodeKnowsTheStreamsThatChunksWillUse(t *testing.T) {
