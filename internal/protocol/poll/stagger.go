@@ -17,6 +17,8 @@ import (
 const (
 	// The sampled test of a height ends within three strides, which one answer must cover.
 	minStride, maxStride = 2, message.MaxBranchHeights / 3
+	// While the tree decides, first rounds mostly detect failures, which a longer stride would delay.
+	maxCountingStride = 4
 	// A turn selects at least minTurnSize validators of a site, so that a pooling round finds enough of them.
 	minTurnSize = 20
 	// maxFollowUps rounds suffice for a suspicion. Peers that are late for longer are slow, and more queries would only add load.
@@ -26,6 +28,9 @@ const (
 // getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
 func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
 	stride := max(int(p.step.Timing.MaxTurnInterval/max(contest.ParentInterval, p.step.Timing.MaxTurnInterval/maxStride)), minStride)
+	if p.schedule.countsInTree {
+		stride = min(stride, maxCountingStride)
+	}
 	if p.isSmall() {
 		stride = minStride
 	}
