@@ -26,7 +26,13 @@ func upgradeAtUndecidedBlock(t *testing.T, seed uint64, lockCount, maxHolderCoun
 	for endAt := c.now + 5*time.Second; c.runNextEvent(endAt); {
 		for _, history := range c.checker.blocks {
 			if len(history.lockers[0]) == lockCount && len(history.holders) <= maxHolderCount && len(history.acceptors) == 0 && len(history.block.Transfers) > 0 {
+				for _, n := range c.nodes {
+					if maxHolderCount < len(c.nodes) && !history.holders[n] {
+						n.disk.records = n.disk.records[:n.disk.syncedCount] // A crash may keep an unsynced copy, which would add a holder.
+					}
+				}
 				c.upgradeFormat()
+				require.LessOrEqual(t, len(history.holders), maxHolderCount)
 				return c, history
 			}
 		}
