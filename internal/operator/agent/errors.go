@@ -29,6 +29,12 @@ func (e remoteError) Error() string { return e.message }
 
 func (e remoteError) Unwrap() error { return e.cause }
 
+// IsAnswer reports whether an agent has sent err. After any other error, the outcome of a call is unknown.
+func IsAnswer(err error) bool {
+	_, isRemote := errors.AsType[remoteError](err)
+	return isRemote
+}
+
 func writeError(writer http.ResponseWriter, err error, statusCode int) {
 	for code, cause := range causesByCode {
 		if errors.Is(err, cause) {

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
@@ -76,6 +77,11 @@ type recoverer struct {
 	report       *Report
 	// unrecordedNames are the nodes that lack the record of the new epoch, or keep a release that may ignore it.
 	unrecordedNames []string
+
+	// answeredHosts has the address of each host that has answered during this recovery.
+	answeredHosts []string
+	// interruptedNames are the nodes whose disks the last survey has not read, because such a host then failed.
+	interruptedNames []string
 
 	// keep is Options.Keep, and then the head of the branch that it has selected.
 	keep ancestry.Head
@@ -331,11 +337,28 @@ func (r *recoverer) waitUntilOldAnswersAreUnconfirmed(ctx context.Context) error
 
 // checkRunningNodes fails if the epoch of the Plan must not start.
 func (r *recoverer) checkRunningNodes(ctx context.Context) error {
-	if err := cmp.Or(r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
+	if err := cmp.Or(r.checkNoSurveyWasInterrupted(), r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
 		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
 		return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
 	}
 	return nil
+}
+
+// noteSurveyFailure records node if err says nothing about its disk, although its host has answered during this recovery.
+func (r *recoverer) noteSurveyFailure(node inventory.Node, err error) {
+	if node.Host != inventory.LocalHost && slices.Contains(r.answeredHosts, node.Host) && !agent.IsAnswer(err) && !errors.Is(err, errDiskFull) {
+		r.interruptedNames = append(r.interruptedNames, node.Name)
+	}
+}
+
+// checkNoSurveyWasInterrupted keeps a restart of an agent from dropping the blocks of an intact disk.
+func (r *recoverer) checkNoSurveyWasInterrupted() error {
+	names := slices.DeleteFunc(slices.Clone(r.interruptedNames), func(name string) bool { return slices.Contains(r.guard.destroyedNodes, name) })
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("refused, because the host of %s failed during the recovery (%s), and its disk may hold newer blocks: run 'snownet recover' again",
+		inventory.FormatNames(names), r.report.Unreadable[names[0]])
 }
 
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
@@ -359,6 +382,11 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
+	for _, node := range guard.Nodes {
+		if !node.Unmanaged && !node.HostUnreachable && guard.SilentHosts[node.Host] == "" && !slices.Contains(r.answeredHosts, node.Host) {
+			r.answeredHosts = append(r.answeredHosts, node.Host)
+		}
+	}
 	if guard.recorded, err = cluster.FetchRecoveryRecord(ctx, r.network, guard.Inventory); err != nil {
 		return err
 	}
@@ -377,7 +405,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 
 // surveyNodes reads the disks of the present nodes, the drained ones and the unlisted copies, and fills report.Unreadable.
 func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
-	r.members, r.nodes, r.drained, r.report.Unreadable = nil, nil, nil, map[string]string{}
+	r.members, r.nodes, r.drained, r.interruptedNames, r.report.Unreadable = nil, nil, nil, nil, map[string]string{}
 	if err := r.updateGuard(ctx); err != nil {
 		return fmt.Errorf("%w; the other nodes stay stopped", err)
 	}
@@ -413,6 +441,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 		switch surveyed, err := (Node{Name: node.Name, Site: node.Site, Survey: surveys[index]}), surveyErrors[index]; {
 		case err != nil:
 			r.network.ReportProgress("%s: %v", node.Name, err)
+			r.noteSurveyFailure(node.Node, err)
 			if r.report.Unreadable[node.Name] = err.Error(); !node.IsPresent() || !node.HostUnreachable {
 				hasOtherLabel := slices.Contains([]label.Reason{label.Unlabeled, label.OtherInstance, label.OtherOwner}, node.Disk.Reason)
 				r.guard.unreadable[node.Name], r.guard.hasIntactFiles[node.Name] = err.Error(), hasOtherLabel || errors.Is(err, errDiskFull)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -40,6 +41,18 @@ func TestNoStartFromTheGenesisBesideASilentHost(t *testing.T) {
 	require.ErrorIs(t, r.checkNoDiskIsUnread(), ErrNoSurvivors)
 	r.options.Destroyed = []string{"far"}
 	require.NoError(t, r.checkNoDiskIsUnread())
+}
+
+func TestNoEpochStartsAfterAHostHasFailedDuringTheRecovery(t *testing.T) {
+	guard, plan := buildSituation("iwwu")
+	r := recoverer{guard: guard, report: &Report{Plan: plan}}
+	r.noteSurveyFailure(guard.Nodes[3].Node, io.EOF)
+	require.NoError(t, r.checkNoSurveyWasInterrupted(), "the host has never answered")
+	r.answeredHosts = []string{guard.Nodes[3].Host}
+	r.noteSurveyFailure(guard.Nodes[3].Node, io.EOF)
+	require.ErrorContains(t, r.checkRunningNodes(t.Context()), "the host of n3 failed during the recovery")
+	r.guard.destroyedNodes = []string{"n3"}
+	require.NoError(t, r.checkNoSurveyWasInterrupted())
 }
 
 func TestNodeWithAnUnmountedDiskRecordsTheEpoch(t *testing.T) {
