@@ -196,6 +196,8 @@ func (e *Engine) judgeHealth(now time.Duration, status *Status) (Health, string)
 		return Lagging, fmt.Sprintf("%d blocks behind its peers", status.NetworkHeight-status.DurableHeight)
 	case idleTime > stallTimeout:
 		return Stalled, fmt.Sprintf("no block accepted for %s", idleTime.Round(time.Second))
+	case e.gates.MayRelapse(now):
+		return Lagging, "it has just had to import blocks that it could not follow"
 	case e.forwarder.GetUnackedTime(now) > max(minUnackedTime, maxFailedRoutes*e.peers.GetAnswerTimeout()):
 		return Lagging, fmt.Sprintf("no peer has acknowledged its clients' transfers for %s", e.forwarder.GetUnackedTime(now).Round(100*time.Millisecond))
 	case e.peers.GetDegradedRoundTrip() > 2*e.step.Timing.DegradedRoundTrip:

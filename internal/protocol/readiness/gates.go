@@ -65,9 +65,10 @@ type Gates struct {
 	// requiredEpoch is from the driver, so no peer retracts it.
 	requiredEpoch uint32
 	// heightMarks has the reported heights above the durable one, lowest first.
-	heightMarks  []heightMark
-	trailedUntil time.Duration
-	imports      importState
+	heightMarks   []heightMark
+	trailedUntil  time.Duration
+	imports       importState
+	relapsesUntil time.Duration
 
 	disk                          diskEvidence
 	isDiskUnverified, needsNewKey bool

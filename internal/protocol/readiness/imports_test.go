@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/readiness"
 )
 
 // trailPeer lets duration pass, in which a peer reports height every 100 ms.
@@ -42,4 +43,16 @@ func TestImportWithoutProgressGivesWayToFetches(t *testing.T) {
 	require.True(t, v.Gates.IsImporting())
 	trailPeer(v, 20, time.Second)
 	require.False(t, v.Gates.IsImporting(), "the import has made no progress")
+}
+
+func TestOnlyAnImportWhileServingKeepsClientsAwayAfterwards(t *testing.T) {
+	for _, wasServing := range []bool{false, true} {
+		v := parttest.NewWithID(t, 100, 1)
+		if v.Now = 10 * time.Second; wasServing {
+			require.Equal(t, readiness.Ready, answer(v, 99, v.Now, current))
+		}
+		trailPeer(v, 20, 5*time.Second)
+		require.Equal(t, wasServing, v.Gates.MayRelapse(v.Now+3*time.Second))
+		require.False(t, v.Gates.MayRelapse(v.Now+5*time.Second))
+	}
 }
