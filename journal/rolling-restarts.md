@@ -32,18 +32,22 @@ Both are therefore overlapped, rather than only shortened.
 | **Early joins.** A new node asks the peer that is furthest ahead to pass its join on. The proposer admits it for an unknown name while at most a seventh of the roster is unconfirmed. To consensus it is a member that is down | The 32 blocks overlap the catch-up. With a twentieth as the limit, the lagging validators of a loaded network would have refused it |
 | **Batches of 15%,** less the nodes that are down anyway, with one node of each host first, and the archive nodes in the last ones | 7 batches instead of 13 |
 | **No second wait for digests.** A start executes at least the 64 blocks since a proven snapshot, so only a release's first batch, and one over 15%, wait for 34 new ones | With the row above, about 60 s became 37 s for 21 validators (one run) |
-| **Overlap.** The next batch is chosen, announced and checked while the last one starts. It then takes the room that is left, once that is two thirds of the limit, or a third after 4 s. Only the starting nodes are polled. A few lagging nodes get no batch of their own | By estimate, a cycle of 5.3 s instead of 8.4. It needs batches of ten, so it ran on 70 validators only, where an inventory costs nothing |
+| **Overlap.** The next batch is chosen, announced and checked while the last one starts. It then takes the room that is left, once that is two thirds of the limit, or a third after 4 s. Only the starting nodes are polled. A few lagging nodes get no batch of their own | With the rows above, a cycle of 3.7 s for 230 nodes instead of 8.4 s for 170 |
+| **A few slow nodes are not awaited at the end.** After 10 s, up to 1% of the nodes that accept blocks are only named | Not timed. It would have ended the run below after about 50 s |
 | **Starts wait for the stops of 24 hosts,** not of all. One call for both would overlap a node's events, from which the audit derives when its old process could still answer | Not measured |
 | **A snapshot every 128 blocks and 24 MiB,** instead of 256 and 64 MiB. At 30,000/s, 256 blocks were just under 64 MiB, so every second snapshot was skipped | A start replays 64 to 192 blocks instead of 64 to 576. The slowest restore took 1.3 to 1.8 s instead of 2.3 to 2.7. It costs a machine about 0.5% of its core more at that rate, by estimate |
 | **The heap is reserved once the node votes** | Not measured: only virtual machines with untouched memory show it |
 | **Downloads from the own machine.** A MB/s costs a machine of the test network 1% of its core, against about 0.25% over loopback | None on one machine, where a joiner served after 1.95 s instead of 1.84 |
-| **Imports for stragglers.** Saturated validators stayed 15 to 31 blocks behind, just short of state sync. There they sent 130 queries a second, and verified and synced each accepted block | A third of the queries, and no signature checks. Not measured: a core with 60% stolen still kept up here |
+| **Imports for stragglers.** Saturated validators stayed 15 to 31 blocks behind, just short of state sync. There they sent 130 queries a second, and verified and synced each accepted block | A third of the queries, and no signature checks. [Below](#a-saturated-host) |
 | **Short ranges of headers** come as one peer's confirmation | One round trip of eight in each step |
 
 ## Measured
 
-`scripts/measure_restarts.py`: 20 validators on five pinned Xeon cores with IFMA, 30,000/s, data on tmpfs. The builds alternated, and the new one's runs were audited.
-It had every change but the last, the limit of a seventh, and the two calls before an `add`. Batches of three do not overlap.
+**Full network,** 5,000/s, one run each, on machines with far less stolen time than in the first runs. `add` took 5.2 s. The last batch of a restart began after 32 s, and all but three nodes served
+after 45 s. The command returned after **77 s,** since two nodes of one machine imported hardly faster than the chain grew. The slowest transfer took 1,465 ms. Neither was run at 30,000/s.
+
+**One machine,** with `scripts/measure_restarts.py`: 20 validators on five pinned Xeon cores with IFMA, 30,000/s, data on tmpfs. The builds alternated, and the new one's runs were audited.
+It lacked the short ranges of headers, the limit of a seventh, and the two calls before an `add`. Batches of three do not overlap.
 
 | | Before, three runs | After, three runs |
 | --- | --- | --- |
@@ -58,6 +62,18 @@ The p99 is worse, since three of five machines start a node at once instead of t
 **Power loss.** One of those five hosts was killed for 5 s at 30,000/s. Its four validators served 4.4 s after their launch, and the run had a p99 of 415 ms and a slowest transfer of 642 ms (one run, not audited).
 `sim load --nodes 600 --rate 30000 --cost-scale 0.5 --fault power-tenth --fault-for 5s` includes the proposer's machine, and charges nothing for the downloads of state sync. In three seeds the slowest
 transfer took 1,033 to 1,742 ms, and the p99 was 796, 882 and **1,198 ms**. Transfers that were sent after the machines had returned had a p99 of at most 497 ms.
+
+### A saturated host
+
+80% of one of the five cores was stolen for 15 s, at 30,000/s. With 60% that host kept up. The builds did not strictly alternate, and only one run was audited.
+
+| | Mean lag of its slowest validator, in blocks | p99, ms | Slowest transfer, ms |
+| --- | --- | --- | --- |
+| Without imports for stragglers | 45, 43 | 730, 732 | 1,375, 1,071 |
+| With them | 23, 22, 36, 29 | 998, 1,040, 786, 1,026 | 1,807, 1,982, 1,241, **2,052** |
+| And `lagging` for 5 s after each | 10, 32, 45 | 708, 708, 568 | 1,067, 1,140, 1,126 |
+
+Imports alone made the tail worse: each one made the node look current, so clients came, and waited for the next. With that fixed, the gain in lag is within the noise of these runs.
 
 ## Rejected
 
