@@ -166,6 +166,7 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 		pendingCount := f.pending.Len()
 		f.settleTransfers(node.Result.ExecutedBlock)
 		f.batches.commitBatches(node)
+		f.pool.dropDecidedBatches()
 		f.admission.noteCommit(f.step.Now, pendingCount-f.pending.Len())
 	}
 	if changes.HasNewTip || changes.IsReorganized {

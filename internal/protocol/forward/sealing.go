@@ -102,6 +102,13 @@ func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
 	slices.SortStableFunc(l.sealed, func(a, b *sealedBatch) int { return cmp.Compare(a.id, b.id) })
 }
 
+// dropDecidedBatches forgets the reusable batches whose entries have all left the pool, which frees those too.
+func (l *link) dropDecidedBatches() {
+	l.reusable = slices.DeleteFunc(l.reusable, func(batch *sealedBatch) bool {
+		return !slices.ContainsFunc(batch.entries, func(entry *mempool.Entry) bool { return !entry.IsRemoved() })
+	})
+}
+
 // sendSealed sends the batches that have their verdicts to one peer, which may be this node, and copies of them to others.
 // A racer also queues its own batches.
 func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID) {
