@@ -1,75 +1,44 @@
-# Overload and backlogs
+# Overload without extra work
 
-**Problem.** In release 1, lateness made work: fixed timers resent every late transfer, backups proposed rival blocks, and late blocks were fetched as well
-as relayed. A short burst could leave a network collapsed after the load had gone, and a stall's backlog delayed new transfers for many seconds.
+**Problem.** On 150 machines, three times the capacity halved the goodput. On 496 machines, 30,000 transfers/s collapsed for good after 40 s: blocks had 200 to 1,000 transfers while 148,000 waited, half of them of one account.
 
-Two experiments drove the design. In **the burst**, 42 validators on three cores carry 5,000 transfers/s, and a second client adds 25,000/s for 4 s. In **the partition**, three sites are
-cut from each other for 15 s at 5,000/s, which leaves 75,000 transfers waiting.
+**Roofline.** An overloaded network should answer what it answers at its capacity, or more, since its blocks and batches are larger. A refusal needs one decoded line and one written line, about 2 µs against 30 for an accepted transfer at its entry validator.
 
-## Options
+## What the collapse consisted of
 
-| Question | Options | Choice |
+I rebuilt the hottest account's gaps from the results file, and read the blocks' traces.
+
+1. **Nothing was refused.** Each entry validator took 192 transfers beyond its rate, so 2,000 took over ten seconds of work. Transfers that were sent once waited 55 s inside the network.
+2. **One account took the whole deficit,** as the collectors' fair order intends. Its newest transfers overtook the rest, which added 400 gaps a second, and it reached its limit of 16,384 after 44 s.
+3. **At the limit its transfers travelled without verdicts,** through the proposer's pool. Validators verified 3 to 20 times as much, and proposers were demoted.
+4. **The backlog's window fell to its floor.** Stragglers made a decision take 600 to 900 ms with empty blocks, and the window aimed at 500.
+
+## Changes
+
+"Dense" is 24 validators on two or three cores of a shared Xeon, whose rates vary by a third between runs. So the table gives counts where it can. Each figure is one run unless it says otherwise.
+
+| Change | Before | After |
 | --- | --- | --- |
-| When to resend | A longer fixed timer; backoff; acknowledgements | Acknowledgements, with a window. Backoff alone cannot tell a lost transfer from a queued one, and is slow after a failure |
-| What goes first | Arrival order; newest first; two classes by age | Two classes. In arrival order every new transfer waits for the whole backlog, and newest first starves. Accounts take turns in the recent class |
-| Where the order lives | In the proposer; in every holder | One queue type in every holder, since a backlog also fills the hops before the proposer |
-| How much backlog a block takes | A quota that grows by half; one that grows by 128; one scaled from the last decided block; a window of undecided transfers | The window. Growing by half overshot, since the signal lags by several blocks. Growing by 128 took 4 s to reach full blocks. The scaled quota swung between 1,000 and 4,096 every 1.4 s |
-| Who refuses | The proposer, by a probability in the header; each entry node, by its own lateness; each entry node, by a share of a window | The share, max-min fair between accounts. A probability is blind to a flooding account. Local lateness takes 1.5 s to show, and then also refuses new transfers for as long as the backlog lasts. Only the share was built |
-| How a backlog reaches the proposer | Datagrams of 14 transfers; fragmented datagrams; a stream | A stream, once an empty batch has proved it. One lost fragment loses a whole datagram, so that was not built |
-| How to gain capacity | Fewer queries; a longer interval | The interval, since most of the cost is for each block |
+| While saturated, transfers without verdicts share the signature budget, and a batch waits 1 s for its verifiers (dense, verifications for each transfer in the worst 2 s) | 4.7 to 10.4, and up to 89 incomplete batches a second | 3.2 to 3.7, and up to 4 |
+| A Pool spends no resend budget while transfers lack room, keeps an account in order under a lasting excess, and offers a refused backlog a quarter less | 13% duplicates on a saturated generator core | Not separable from the noise on real processes. In the scripted model, under 50 gaps and 200 duplicates among 20,000 answers |
+| A Pool's limit on old transfers follows a node's rate (3 validators, offered 220,000/s for 4 s) | 39,800/s, with a tail at 31,000/s on idle cores | 68,000/s |
+| A search for a nonce decodes only the match (`BenchmarkFullBlock`) | 369 to 401 µs. Late losers of double-spends made it 8% of the CPU | 112 to 135 µs |
+| A refusal's line is appended, not encoded (as `BenchmarkAcceptanceLine`) | 1,018 ns | 83 ns |
+| Saturated racers keep what they have when a slow one drops out, wait longer for each other, and gather no verdicts that nobody uses (simulated drain of a burst, six seeds) | 23 to 31 s in three seeds | 16 to 25 s |
+| The backlog's window follows the share of machines that are 90% busy, with a floor | | Not timed alone |
+| Large rosters take 24 overdue transfers a node, an account with 4,096 gaps must close some first, and gap-closing transfers keep their verdicts | | Not timed alone |
+| Overdue transfers wait 4 s before a resend while saturated | 290,000 resends among 750,000 on 496 machines | Not measured there |
 
-## The burst, change by change
+`scripts/measure_overload.py` ran 24 validators as six machines on two Zen 3 cores with stolen time, at 23,000/s for 7 s, alternately with `7c06ce60`. Until the backlog had gone they answered 18,200, 19,900 and 16,100/s, against 12,900, 13,700 and 14,100/s.
+That includes the other speed work between the two builds. Neither had a demotion, the peak was 249 MiB, the p99 was 145 ms from 5 s after the backlog, and the audits failed only P3.
 
-One run each, on a machine with other work. "Recovered" is the time from the burst's end until the p99 stays under 1 s.
+## What went wrong, and what I left
 
-| Change | Recovered after | What the profile showed |
-| --- | --- | --- |
-| Acknowledged routes, one queue, the additive quota | Over 29 s | Gaps of nonces 36% of the CPU, scans of the pool 8%, signatures 21% |
-| Cheaper gaps, scans at a rate that falls with the queue's length, the stream | About 12 s, with 15,000 transfers/s against 9,000 | Gaps 12%. Nearly the whole burst is still admitted |
-| Entry nodes take only their share | 6 s | 37,000 refusals, where there had been 500 |
-| The final design | 4 s. With 54 validators 10 s, and with 24 and three proposers 2 s | |
-
-We expected signatures to bound a backlog's drain, and they were a fifth of it. A backlog uses a busy account's nonces out of order, so nearly every transfer searched and rewrote a
-chunk of gaps four times. One search for a nonce and its neighbours, bitmaps in the overlays and a sorted commit took `BenchmarkShuffledBacklog` from 3.4 to 1.2 µs a transfer.
-
-The stream also carried 20,000/s on two validators a machine: p99 fell from over 1 s to 432 ms on 63 machines. The proposer had been receiving and acknowledging 1,400 datagrams a second.
-
-## The partition, change by change
-
-On 63 one-core machines unless stated, one run each. "Late" counts the transfers sent after the heal that took over 2 s.
-
-| Change | Validators | Late; slowest | Backlog answered after |
-| --- | --- | --- | --- |
-| The additive quota (332 machines) | 1,332 | 7,290; 7 s | 22 s |
-| The burst's changes | 315 | Most of them; 13 s | Not within 20 s. 300,000 resends and 105,000 refusals |
-| No resend of what only waits for room; refusals of new transfers only after 3 s of full blocks | 315 | 2,772; 4.3 s | 18 s |
-| The same, with all sites healed by one command | 315 | 12,794; 7.0 s | 19 s |
-| Proposals wait for the choice between the branches; unlocked rival branches are not fetched; no state sync at the heal | 252 | 0; 1.9 s | 11.4 s |
-| The interval at 62% of the decision time, not 45% | 252 | 0; 1.5 s | 8.3 s |
-| The same code | 315 | 128; 2.4 s | 13.7 s |
-| The same code (333 machines) | 1,352 | 0; 1.8 s | 17.7 s, at a median of 60% CPU |
-
-At the heal each side's proposer went on extending its own branch, and every validator fetched and verified all three, over new TLS connections. That saturated every machine for 3 s.
-Waiting 0.4 s made the network resume sooner. The last row left CPU unused, because a deep relay adds time without any queue. A roster of 500 or more now gets 100 ms more.
-With 90 validators on one machine, full blocks from 1.2 s on left the last nodes to resume no CPU, and the slowest new transfer took 2,132 ms. A backlog now fills only a third of a block for the first 1.75 s.
-[dense-runs](dense-runs.md) has the final figures.
-
-## What went wrong
-
-- Collectors took an overloaded proposer's full blocks for omissions, and demoted one proposer after another. A block now says whether it had room.
-- A block that a peer named was fetched at once, though its relay was a few milliseconds away. A wait of 25 ms cut the fetches of a race from 8,067 to 765.
-- The time that a block spent waiting for a quorum was read as overload, so a healed network resumed at its slowest pace.
-- The proposer verified transfers in order of arrival, so a backlog delayed each block by up to 1 s. Its inbox now has two classes too.
-- A collector verified its peers' transfers only when no block waited. One that had fallen behind acknowledged everything and forwarded nothing.
-- Three full blocks in a row counted as overload. That is also what a heal looks like, and new transfers were refused.
-- `Pool.Submit` waited for the same mutex as each of 75,000 answers. After a heal, new transfers left the client 1 to 5 s late; now 11 ms. We had blamed the validators.
-- Each repeat of a decided transfer decoded and hashed its whole block, which took 15% of the CPU under overload. With eight blocks cached, one account's flood of unfunded
-  transfers delays the others to 0.5 s, where it was 1.3 to 1.6 s.
-- Limiting one account to 768 transfers a block did not help against that flood (2.9 and 3.5 s against 2.5 s). Nor did an overdue age of 1.1 s, or a target of 300 ms.
-
-## What bounds it
-
-Answering 75,000 transfers within 8 s, beside 5,000 new ones a second, takes 15,000/s. With four validators a core, the slower machines saturate at 11,000 to 14,000/s: the
-tunnel takes a sixth of the core, signatures a seventh, and the rest is spread thin. A faster drain leaves those machines behind, and their clients miss P3, which matters more.
-
-Above its capacity a network also pays for reading and refusing the excess, on the same cores, and a proposer with a quarter of a core or less spends three times as much on its pool as on signatures.
+- **I meant to give loose transfers verdicts at the proposer.** Runs of nonces would then have to stay in order across batches that finish gathering at different times. A budget bounds the same cost in a tenth of the code.
+- **A cap of 131,072 gaps** would have put the limit out of a replay's reach. It only postpones the collapse, and programs and checks rely on the documented 16,384.
+- **Counting a race's rate by height** instead of dividing by the racers is more exact while the race is suspended. It gained nothing at 45,000/s, and near the budget it made the slowest simulated drain 31 s instead of 23. I reverted it.
+- **Limiting verdictless transfers at any load** would stall a network of three machines for the second in which a paused one is not yet suspected. So the limit needs saturation.
+- **The simulator's client sends its newest transfers first,** unlike the SDK. A hot account then jams whatever the validators do, so I judged the gap rules on real processes.
+- **There is a valley just above the budget.** Those two Zen 3 cores carry 18,000/s with verdicts, but `benchmark` stopped at 7,660/s: a step to 8,000/s needs two seconds to exceed the budget, in which everybody verifies everything.
+- **Memory** stays at 243 to 253 MiB here, also on a validator with a fifth of a core, but reached 333 MiB on stragglers of the full network. A heap under overload has 23 to 46 MB of decided blocks that peers may fetch, and up to 25 MB of pool entries. I have no profile of such a straggler.
+- An entry validator still counts its pending transfers once for each block under congestion, which was 2.5% of eight validators' core.
