@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
@@ -35,7 +36,7 @@ const (
 	maxRoundDuration = 20 * time.Minute
 	// warmUpDuration lets the last restarted node open its streams and fill its caches.
 	warmUpDuration = 2 * time.Second
-	// restartBatchCount keeps nine tenths of a large network up.
+	// restartBatchCount keeps four fifths of the network up while a batch of each half restarts.
 	restartBatchCount = 10
 
 	profileDirectoryName = "profiles"
@@ -152,15 +153,21 @@ func splitNodes(nodes []inventory.Node, random *rand.Rand) (halves [2][]string) 
 	return halves
 }
 
-// restartHalves restarts each half on its release. The halves take turns, and a node that has its release
+// restartHalves restarts each half on its release. The halves keep in step, and a node that has its release
 // already restarts too, so that the processes of both releases are equally old.
 func (r *rehearsal) restartHalves(ctx context.Context, halves [2][]string, releases [2]string) error {
-	batchSize := max(1, (len(halves[0])+len(halves[1]))/restartBatchCount)
-	for first := 0; first < len(halves[0]); first += batchSize {
+	batchSize := (len(halves[0]) + len(halves[1])) / restartBatchCount
+	for first := 0; first < len(halves[0]); first += max(1, batchSize) {
+		var restarts errgroup.Group
+		if batchSize == 0 { // Two nodes are over a fifth of this network.
+			restarts.SetLimit(1)
+		}
 		for index, half := range halves {
-			if err := r.restartOnRelease(ctx, half[min(first, len(half)):min(first+batchSize, len(half))], releases[index]); err != nil {
-				return err
-			}
+			names := half[min(first, len(half)):min(first+max(1, batchSize), len(half))]
+			restarts.Go(func() error { return r.restartOnRelease(ctx, names, releases[index]) })
+		}
+		if err := restarts.Wait(); err != nil {
+			return err
 		}
 	}
 	return nil
