@@ -113,10 +113,13 @@ class Upgrade:
         self.use_binary(self.old_binary)
         for words in ("up",), ("recover", "--yes", "--force"), ("fault", "wipe", "--all"), ("down", "--delete"):
             self.expect_refusal(f"the old {words[0]} refuses", "format version 2", *words)
+        credential_directory = self.network.output_directory / "old-credential"
+        subprocess.run([self.old_binary, "init", "--dir", credential_directory], check=True, stdout=subprocess.DEVNULL)
         for config_path in self.network.output_directory.glob("*/nodes/*/node.json"):
-            # An old binary stops at the unknown key, but it must also refuse the data itself.
+            # An old binary stops at an unknown key and at the new credential, but it must also refuse the data itself.
+            config = {key: value for key, value in json.loads(config_path.read_text()).items() if key not in ("machine", "credential_update_file")}
             old_config_path = config_path.with_name("old-node.json")
-            old_config_path.write_text(json.dumps({key: value for key, value in json.loads(config_path.read_text()).items() if key != "machine"}))
+            old_config_path.write_text(json.dumps(config | {"credential_file": str(credential_directory / "credential.pem")}))
             self.expect_refusal(f"the old node refuses {config_path.parent.name}", "format version 2", "node", "--config", old_config_path)
             old_config_path.unlink()
         self.report["files_changed_by_old_binary"] = sorted({str(path) for path, _ in hashes.items() ^ self.hash_data_files().items()})
