@@ -208,7 +208,37 @@ func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []stri
 	if !isChanged && !own.IsLegacy() && (!own.IsOwner() || own.GetVersion() == 1) {
 		return nil
 	}
-	err = runSession(ctx, network, extraAddresses, false, func(s *session) error {
+	return reconcileHosts(ctx, network, extraAddresses, usesAPITLS, isChanged)
+}
+
+// FollowNodes is Prepare for a directory that statuses show to be outdated, because another one has changed the credentials.
+func FollowNodes(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus) error {
+	own, err := network.Credential.Read()
+	isOutdated := err == nil && own.IsOwner() && slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool {
+		return status.Detail != nil && status.Detail.CredentialVersion > own.GetVersion()
+	})
+	if !isOutdated {
+		return nil
+	}
+	return reconcileHosts(ctx, network, nil, nil, false)
+}
+
+// MergeHostPolicies gives an owner's directory the changes since its operator file was copied. It changes no host.
+func MergeHostPolicies(ctx context.Context, network *apply.Executor) error {
+	if own, err := network.Credential.Read(); err != nil || !own.IsOwner() {
+		return err
+	}
+	_, err := List(ctx, network)
+	if errors.Is(err, credential.ErrForeignRotation) {
+		network.ReportProgress("%v", err)
+		return nil
+	}
+	return err
+}
+
+// reconcileHosts is the part of Prepare that calls the hosts. isChanged says that usesAPITLS contradicts the directory's policy.
+func reconcileHosts(ctx context.Context, network *apply.Executor, extraAddresses []string, usesAPITLS *bool, isChanged bool) error {
+	err := runSession(ctx, network, extraAddresses, false, func(s *session) error {
 		if err := s.checkNotLockedOut(); err != nil {
 			return err
 		}
@@ -216,7 +246,7 @@ func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []stri
 			if err := s.beginRotation(); err != nil {
 				return err
 			}
-			network.ReportProgress("replacing the shared credential by one for each role. Other operators must attach the new %s, and nodes that are started by hand need the new %s",
+			network.ReportProgress("replacing the shared credential by one for each role. Earlier copies of %s stop working, so back it up again. Other operators must attach it, and nodes that are started by hand need the new %s",
 				spec.OperatorFileName, spec.CredentialFileName)
 		}
 		if s.owner.IsRotating() {

@@ -226,6 +226,9 @@ func (s *session) checkComplete() error {
 		}
 		return errors.Is(err, credential.ErrRevoked)
 	})
+	if !s.hasNetwork {
+		s.network.ReportProgress("%s holds no network, so no host has this change yet: 'snownet up --hosts' sends it", s.network.GetDirectory())
+	}
 	if len(missed) > 0 {
 		return fmt.Errorf("%w\nThese hosts lack the change, and the others have it. When they answer, run 'snownet credential sync' or 'snownet up'", plan.JoinHostFailures(missed))
 	} else if len(s.lagging) > 0 && len(s.failures) == 0 {

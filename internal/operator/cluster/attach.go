@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -53,12 +54,16 @@ func Attach(ctx context.Context, network *apply.Executor, path string, hostAddre
 		if err := network.CheckAccountSeed(); err != nil {
 			return err
 		}
-		return errors.Join(network.WriteOperatorFile(addresses), statefile.RunLocked(ctx, network.Environment.Files, network.GetPath(spec.StateLockName), func() error {
+		err = errors.Join(network.WriteOperatorFile(addresses), statefile.RunLocked(ctx, network.Environment.Files, network.GetPath(spec.StateLockName), func() error {
 			if latest, err := network.ReadState(); err == nil {
 				keepConcurrentChanges(current, existing, latest, func(entry spec.NodeEntry) bool { return !network.Environment.HasExited(entry.Owner) })
 			}
 			return statefile.WriteJSONReserved(network.Environment.Files, network.GetPath(spec.StateFileName), current)
 		}))
+		if err != nil {
+			return err
+		}
+		return access.MergeHostPolicies(ctx, network)
 	})
 }
 

@@ -89,7 +89,9 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	if statuses, err = starter.waitUntilEnoughServe(ctx, cmp.Or(options.MinReady, DefaultMinReady)); err != nil {
 		return nil, err
 	}
-	if err := access.CheckNoPlainAPI(network, statuses); err != nil {
+	if err := access.FollowNodes(ctx, network, statuses); err != nil {
+		return nil, err
+	} else if err := access.CheckNoPlainAPI(network, statuses); err != nil {
 		return nil, err
 	}
 	applyArchiveSettings(ctx, network, statuses)

@@ -87,6 +87,27 @@ func TestViewerOnlyReadsAndRevocationEndsAccess(t *testing.T) {
 	n.deleteNetwork(agents)
 }
 
+// An outdated owner would lack the API's token, and would give new hosts a credential.pem without the revocation.
+func TestEarlierOperatorFileLearnsOfLaterChanges(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	hostsPath, agents := n.startAgents("east")
+	n.runCommand("up --hosts %s --nodes 1 --accounts %d %s", hostsPath, accountCount, shortSchedule)
+	backup := n.attachDirectory(filepath.Join(n.directory, "operator.json"))
+	n.issueCredential("viewer", "dana")
+	n.runCommand("credential revoke dana")
+	expected := n.readCredential("credential.pem")
+
+	attached := n.attachDirectory(filepath.Join(backup.directory, "operator.json"))
+	require.True(t, attached.readCredential("credential.pem").HasSamePolicy(expected), "after attach")
+	n.waitForStatus("n0", "the revocation", func(status client.Status) bool { return status.CredentialVersion == expected.GetVersion() })
+	backup.runCommand("up")
+	require.True(t, backup.readCredential("credential.pem").HasSamePolicy(expected), "after up")
+
+	n.deleteNetwork(agents)
+	require.Contains(t, n.runCommand("credential rotate").formatOutput(), "no host has this change yet")
+}
+
 func TestRotationUnderLoadSurvivesAKillAndAMissingHost(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
