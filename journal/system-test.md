@@ -60,3 +60,70 @@ could prove it, and both nodes withheld it. `adopt-history` refuses a span that 
 
 In seed 597 the test expected the superseded copy of a node to run after the current copy had drained.
 Repeating both seeds showed two more gaps of the test: it could not follow an epoch that begins right above a lost block, and it lacked the remedy that `recover` names for a superseded copy without a record.
+
+## Planted bugs
+
+**Draw.** A fixed bug was eligible if its file named a test that is now in `storage`, `node/statesync` or `operator` (without `dashboard`), or if its title named `up`, `down`, `add`, `drain`,
+`restart`, `recover`, `attach`, `host`, `status`, `fault` or `snapshot`. That gave 220 at 6d17d816. The rule and the seed were fixed first, and the sorted names were shuffled with Python's `random.Random(20270109)`.
+Four of the first 24 were passed over: draw 3 changed only tests, and draws 2, 4 and 10 need a running release 2, which no host starts any more.
+
+**Method.** One build had all 20 bugs, each behind a switch that reports when the bug would change the behavior. It ran CI's seeds 1 to 600 with every switch off, since a run that never reaches a switch is also a run with that bug.
+Each bug then ran on the seeds that had reached it, at most 80 in the first trial and 30 in the second, until a failure that its record tied to the bug. Seventeen of the plants fail their bug's own regression test;
+draws 6 and 24 name no such test any more, and that of draw 20, an end-to-end test, was not run.
+
+**The test as it was found 2 of 20, against a goal of 16. After its extension it found 8.** The second score is biased, because the author of the extension knew the bugs.
+
+| Draw | Bug | Plant | First trial: seeds that reach it, result | Second trial |
+| --- | --- | --- | --- | --- |
+| 1 | [stale-version-1-height](bugs/bug-stale-version-1-height.md) | A quarantine keeps the height | 0 | 0 |
+| 5 | [restored-leaver-is-ignored](bugs/bug-restored-leaver-is-ignored.md) | Only active nodes are created again | 0 | 5, missed |
+| 6 | [unreadable-data-counted-as-lost](bugs/bug-unreadable-data-counted-as-lost.md) | An unreadable directory counts as empty | 51, missed | 87, missed |
+| 7 | [genesis-start-beside-silent-drained-node](bugs/bug-genesis-start-beside-silent-drained-node.md) | Silence counts as no files | 2, missed | 3, missed |
+| 8 | [unlisted-nodes](bugs/bug-unlisted-nodes.md) | Hosts are asked only about listed names | 227, **found** | 210, **found** |
+| 9 | [salvage-amplification](bugs/bug-salvage-amplification.md) | Each run's index is sized for the file | 11, missed | 15, missed |
+| 11 | [pruned-before-restore-from-quarantine](bugs/bug-pruned-before-restore-from-quarantine.md) | A forked segment is quarantined whole | 0 | 0 |
+| 12 | [read-from-dropped-epoch](bugs/bug-read-from-dropped-epoch.md) | A reader keeps nodes of earlier epochs | 0 | 2, missed |
+| 13 | [drained-copy-skipped](bugs/bug-drained-copy-skipped.md) | Its first two causes | 0 | 1, **found** |
+| 14 | [recover-in-history-gap](bugs/bug-recover-in-history-gap.md) | Blocks above a gap are ignored | 231, missed | 251, missed |
+| 15 | [delete-user-files](bugs/bug-delete-user-files.md) | Directories are removed whole | 599, **found** | 597, **found** |
+| 16 | [dropped-blocks-served](bugs/bug-dropped-blocks-served.md) | Only the head is compared | 171, missed | 144, missed |
+| 17 | [withdrawn-rule-version](bugs/bug-withdrawn-rule-version.md) | Nodes keep the request | 5, missed | 10, **found** |
+| 18 | [copy-deletes-linked-genesis](bugs/bug-copy-deletes-linked-genesis.md) | The link is followed, and names the owner | 0 | 16, **found** |
+| 19 | [copy-joins-original](bugs/bug-copy-joins-original.md) | Only a node's own port is checked | 7, missed | 14, **found** |
+| 20 | [recover-beside-unlisted-quorum](bugs/bug-recover-beside-unlisted-quorum.md) | None of the four sources is used | 301, missed | 316, **found** |
+| 21 | [export-full-page](bugs/bug-export-full-page.md) | One page too many | 0 | 0 |
+| 22 | [audit-passes-dropped-blocks](bugs/bug-audit-passes-dropped-blocks.md) | The audit ignores the count | 0 | 27, **found** |
+| 23 | [joint-drain-waits](bugs/bug-joint-drain-waits.md) | No drain in stages | 0 | 0 |
+| 24 | [dropped-blocks-counted-again](bugs/bug-dropped-blocks-counted-again.md) | The earlier answer counts again | 0 | 0 |
+
+Draw 16 failed once in each trial for another cause, and those failures do not count.
+
+**Why it missed.** In the first trial, half of the bugs were never reached. The journal's bugs need a particular state, such as a drained disk that is the last copy, or dropped blocks on a disk that returns,
+and independent draws almost never build one. Draws 1, 9 and 21 need an old format, a 32 MiB segment or 50,000 accounts, which the test does not have at all.
+
+**The extension** adds `transfer`, `balance`, `replay`, `ledger export`, `audit` and `acknowledge`; a withdrawal of rules; copies with more links and a stopped node; and five sequences: a disk that returns with dropped blocks,
+the loss of all nodes but a drained one, the loss of the managed disks beside hand-started validators, deletions of an unavailable disk, and drains without an archive node. It checks that a drain leaves each block on another disk,
+that no node serves a block which its epoch has dropped, and that an audit fails P1 after a recovery has dropped its directory's answer, and not on a correct chain.
+
+More seeds would raise the score a little: with `-actions lose-all-but-leaver`, draw 5 failed 2 of 9 seeds.
+
+## Later failures
+
+New seeds found two more bugs, [a loss](bugs/bug-agent-restart-during-recover.md) and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-beside-unmanaged.md). These failures were the test's own:
+
+| The test assumed | Now |
+| --- | --- |
+| A client finds nodes that have all moved, or that it has never heard of | It gets the new addresses in those two cases |
+| An image belongs to an address, so after an exchange of addresses a restore cloned a running host | Images follow their disks |
+| `host remove` succeeds on a drained node's damaged files | It may refuse |
+| A damaged label under a running node shows in the same episode | The node is killed, and a drained node's label is repaired if blocks are missing |
+| The quarantine holds no copy after a forced resync | It counts, and the archive nodes must serve those blocks again |
+| A drained node's log is a copy | Only its history is |
+| A recovery reads a disk whose agent is down from its start | That disk counts as lost, as documented |
+| Comparing the dropped blocks takes under 1 s | Only the stream has that timeout |
+
+Two of the earlier corrections were too lenient. The first counted a whole span as lost after any failure of `adopt-history`; now only its withheld blocks count, and only if no disk has the ID list.
+The second deleted superseded data before every forced recovery; now a refusal must name it.
+
+Two weaknesses remain. A drained node's last block can be in its log alone, from which `up` does not copy it if every other copy is lost. And a clone of a running node takes over its address at each start,
+which cut the original off for over 2 s after the clone had exited.

@@ -90,13 +90,13 @@ func (o *accountOwner) run() {
 
 func (o *accountOwner) mayHaveLostAnswers() bool {
 	return readLocked(o.world, func() bool {
-		return o.episode.destroyedDiskCount > 0 || slices.ContainsFunc(o.chain.epochStarts, func(start epochStart) bool { return start.mayDropAnswers })
+		return o.episode.destroyedDiskCount > 0 || o.chain.mayHaveDroppedAnswers()
 	})
 }
 
 // send returns a final result, which the reference chain checks, or the error of a refusal.
 func (o *accountOwner) send(key ed25519.PrivateKey, payment client.Payment) (client.Result, error) {
-	answer, err := o.clients.pool.SubmitAndWait(o.ctx, o.clients.signer.Sign(key, payment))
+	answer, err := o.clients.pool.Load().SubmitAndWait(o.ctx, o.clients.signer.Sign(key, payment))
 	o.writeLine("owner", "%+v: %s %s at height %d, account %d, from %s, error %v", payment, answer.Status, answer.Reason, answer.Height, answer.Account, answer.Node, err)
 	switch {
 	case errors.Is(err, client.ErrPoolClosed), answer.Status == client.StatusPruned && payment.GetKind() == "":

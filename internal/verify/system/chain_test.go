@@ -67,6 +67,10 @@ func (c *referenceChain) getBlock(height uint64) referenceBlock {
 
 func (c *referenceChain) getEpoch() uint32 { return c.getBlock(c.getHeight()).epoch }
 
+func (c *referenceChain) mayHaveDroppedAnswers() bool {
+	return slices.ContainsFunc(c.epochStarts, func(start epochStart) bool { return start.mayDropAnswers })
+}
+
 // appendBlock fails unless block continues the chain, and has the outcomes that the ledger's rules give.
 func (c *referenceChain) appendBlock(block client.Block) error {
 	parent := c.getBlock(c.getHeight())
@@ -206,8 +210,6 @@ func getHeadPosition(status client.Status) (position client.Position, isValid bo
 }
 
 func (w *world) copyBlocks(source *nodeProcess) error {
-	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
-	defer cancel()
 	api := w.clients.connectNode(source)
 	var head client.Position
 	var height uint64
@@ -229,6 +231,8 @@ func (w *world) copyBlocks(source *nodeProcess) error {
 	if head.Height <= height {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+	defer cancel()
 	for block, err := range api.StreamBlocks(ctx, height+1, head.Height) {
 		if err != nil {
 			return err

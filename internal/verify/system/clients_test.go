@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -38,9 +39,11 @@ type submission struct {
 // clients are the SDK's users, on a machine that reaches every node that is on.
 type clients struct {
 	httpClient *http.Client
-	pool       *client.Pool
-	signer     *client.Signer
-	seed       keys.Seed
+	// pool is replaced only if every node has moved.
+	pool        atomic.Pointer[client.Pool]
+	poolOptions client.PoolOptions
+	signer      *client.Signer
+	seed        keys.Seed
 
 	// The world's mutex guards the remaining fields.
 	nextNonces            [accountCount]uint64
@@ -58,17 +61,18 @@ func (w *world) startClients() {
 	dialer, running := self.GetEnvironment().Transport, w.listRunningNodes()
 	c := &clients{httpClient: httpclient.NewWithDialer(&http.Transport{IdleConnTimeout: 5 * time.Second}, dialer), disturbedAt: time.Now()}
 	w.chain.genesisHash, w.chain.depth, w.chain.outcomes = running[0].config.GenesisHash.String(), w.depth, map[nonceKey]outcome{}
-	var seedErr, signerErr, poolErr error
+	var seedErr, signerErr error
 	c.seed, seedErr = keys.ReadSeed(filepath.Join(w.operators[0].directory, "account-seed"))
 	c.signer, signerErr = client.NewSigner(w.chain.genesisHash)
-	c.pool, poolErr = client.NewPool(listEndpoints(running), client.PoolOptions{
+	c.poolOptions = client.PoolOptions{
 		GenesisHash: w.chain.genesisHash, HTTPClient: httpclient.NewWithDialer(&http.Transport{DisableKeepAlives: true, DisableCompression: true}, dialer),
-	})
-	w.requireSuccess(errors.Join(seedErr, signerErr, poolErr))
+	}
+	w.requireSuccess(errors.Join(seedErr, signerErr))
 	w.clients = c
+	w.openPool(running)
 	submitRandom, readRandom := splitRandom(w.random), splitRandom(w.random)
 	w.workers.Go(func() {
-		defer c.pool.Close()
+		defer func() { c.pool.Load().Close() }()
 		for w.sleep(drawDuration(submitRandom, 2*w.transferInterval)) {
 			w.submitTransfers(submitRandom)
 		}
@@ -86,6 +90,18 @@ func (w *world) startClients() {
 	})
 }
 
+// openPool gives the clients the addresses of nodes. The transfers of an earlier pool are sent again.
+func (w *world) openPool(nodes []*nodeProcess) {
+	c := w.clients
+	pool, err := client.NewPool(listEndpoints(nodes), c.poolOptions)
+	if w.requireSuccess(err); err == nil {
+		c.poolOptions.Tracker = pool.GetTracker()
+		if earlier := c.pool.Swap(pool); earlier != nil {
+			earlier.Close()
+		}
+	}
+}
+
 func listEndpoints(nodes []*nodeProcess) (endpoints []client.Endpoint) {
 	for _, running := range nodes {
 		if !slices.ContainsFunc(endpoints, func(other client.Endpoint) bool { return other.Name == running.config.Name }) {
@@ -98,7 +114,7 @@ func listEndpoints(nodes []*nodeProcess) (endpoints []client.Endpoint) {
 // submitTransfers sends one transfer of an idle account, or two with the same nonce through different nodes.
 func (w *world) submitTransfers(random *rand.Rand) {
 	c := w.clients
-	payment := client.Payment{From: random.Uint32N(accountCount), Amount: 1 + random.Uint64N(100), Reference: random.Uint64N(2) * random.Uint64N(1<<40)}
+	payment := client.Payment{From: random.Uint32N(clientAccountCount), Amount: 1 + random.Uint64N(100), Reference: random.Uint64N(2) * random.Uint64N(1<<40)}
 	payment.To = (payment.From + 1 + random.Uint32N(accountCount-1)) % accountCount
 	isBusy := readLocked(w, func() bool {
 		if slices.ContainsFunc(c.outstanding, func(sent *submission) bool { return sent.From == payment.From }) {
@@ -133,7 +149,7 @@ func (w *world) submitTransfers(random *rand.Rand) {
 func (w *world) sendTransfer(sent *submission, preferredNode string) {
 	// The callback must not call the Pool.
 	handleAnswer := func(answer client.Answer) { go w.handleAnswer(sent, answer) }
-	if err := w.clients.pool.Submit(sent.Transfer, preferredNode, handleAnswer); err != nil {
+	if err := w.clients.pool.Load().Submit(sent.Transfer, preferredNode, handleAnswer); err != nil {
 		handleAnswer(client.Answer{Err: err})
 	}
 }
@@ -144,11 +160,14 @@ func (w *world) handleAnswer(sent *submission, answer client.Answer) {
 		sent.Payment, time.Since(sent.submittedAt).Seconds(), answer.Status, answer.Reason, answer.Height, answer.Position, answer.Node, answer.Attempts, answer.Err)
 	switch {
 	case errors.Is(answer.Err, client.ErrPoolClosed):
+		if w.sleep(monitorInterval) {
+			w.sendTransfer(sent, "")
+		}
 		return
 	case errors.Is(answer.Err, client.ErrChainReplaced):
 		if readLocked(w, func() int { return w.episode.destroyedDiskCount }) == 0 {
 			w.fail("P1", "a client got %v, although no disk was lost", answer.Err)
-		} else if c.pool.GetTracker().Acknowledge(); w.sleep(monitorInterval) {
+		} else if c.pool.Load().GetTracker().Acknowledge(); w.sleep(monitorInterval) {
 			w.sendTransfer(sent, "")
 		}
 		return
@@ -213,6 +232,10 @@ func (w *world) readAccount(random *rand.Rand, target *nodeProcess) {
 	if !bool(account.Unconfirmed) && !isClosed(target.Exited()) && account.Position.Epoch == target.earlierEpoch && account.AcceptedHeight+w.depth < target.earlierHeight {
 		w.fail("P5", "%s, although clients had answers at height %d before it started", description, target.earlierHeight)
 	}
+	w.claimBalance(description, account)
+}
+
+func (w *world) claimBalance(description string, account client.Account) {
 	w.addClaim(claim{promise: "P5", description: description, position: account.Position, check: func(c *referenceChain) error {
 		if account.AcceptedHeight > account.Position.Height {
 			return errors.New("the position does not cover the read")
@@ -258,8 +281,14 @@ func (w *world) lookUpTransfer(target *nodeProcess, sent *submission) error {
 func (w *world) readBlock(random *rand.Rand, target *nodeProcess) {
 	ctx, cancel := context.WithTimeout(w.ctx, readTimeout)
 	defer cancel()
+	head, _ := getHeadPosition(readLocked(w, func() client.Status { return target.status }))
 	if block, err := w.clients.connectNode(target).GetBlock(ctx, 1+random.Uint64N(1+readLocked(w, w.chain.getHeight))); err == nil {
 		w.claimBlock(target, block)
+		w.runLocked(func() {
+			if start, isDropped := w.chain.findDroppingEpoch(block.Epoch, block.Height); isDropped && start.epoch <= head.Epoch {
+				w.failLocked("P2", "%s is in epoch %d, and has served block %d, which epoch %d has dropped", target.config.Name, head.Epoch, block.Height, start.epoch)
+			}
+		})
 	}
 }
 

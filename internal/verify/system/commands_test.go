@@ -64,6 +64,8 @@ type operation struct {
 	isRepeatable bool
 	// checkEffect, unless nil, is called after a success that nothing has disturbed.
 	checkEffect func(names []string) error
+	// handleExit, unless nil, is called once the command has ended and can no longer be interrupted.
+	handleExit func(*command)
 }
 
 // operate runs a command, interrupts it at random, and reports whether it or its repetition has succeeded.
@@ -72,6 +74,9 @@ func (w *world) operate(random *rand.Rand, planned operation) bool {
 		planned.operator = drawElement(random, w.operators...)
 	}
 	started := w.startCommand(planned.operator, planned.arguments...)
+	if planned.handleExit != nil {
+		defer planned.handleExit(started)
+	}
 	isInterrupted := random.IntN(5) < 2
 	if isInterrupted {
 		defer w.interruptCommand(random, started)()
@@ -211,6 +216,11 @@ func (w *world) runDrain(random *rand.Rand) { w.drainNodes(random, w.drawNames(r
 func (w *world) drainNodes(random *rand.Rand, names ...string) bool {
 	return len(names) > 0 && w.operate(random, operation{
 		arguments: append([]string{"drain"}, names...), isRepeatable: true,
+		handleExit: func(finished *command) {
+			if finished.hasSucceeded() {
+				w.checkHandOver(names)
+			}
+		},
 		checkEffect: func([]string) error {
 			w.sleep(stopCheckDelay)
 			return w.checkProcesses("no drained node", func(running *nodeProcess) bool { return !slices.Contains(names, running.config.Name) })
@@ -245,6 +255,30 @@ func (w *world) runUpgrade(random *rand.Rand) {
 	if isUpgraded && !w.getEpisode().needsOperator && w.getEpisode().actionCount == 1 && random.IntN(2) == 0 {
 		w.runLocked(func() { w.hasNewRules = true })
 		w.operate(random, operation{arguments: []string{"rules", "activate", fmt.Sprint(nextRuleVersion)}})
+	} else if isUpgraded && w.getEpisode().actionCount == 1 && !readLocked(w, func() bool { return w.hasNewRules }) {
+		w.withdrawRules(random)
+	}
+}
+
+// withdrawRules gives up an activation that a stall has interrupted. After a successful withdrawal, the version must not change.
+func (w *world) withdrawRules(random *rand.Rand) {
+	w.continueEpisode()
+	w.runLocked(func() { w.hasNewRules = true })
+	operator, running := drawElement(random, w.operators...), shuffleSlice(random, w.listRunningNodes())
+	var paused []*machine.Process
+	for _, target := range running[:(len(running)+1)/2] {
+		paused = append(paused, target.Process)
+	}
+	signalProcesses(paused, syscall.SIGSTOP)
+	w.operate(random, operation{arguments: []string{"rules", "activate", fmt.Sprint(nextRuleVersion), "--timeout=6s"}, operator: operator})
+	withdrawal := w.startCommand(operator, "rules", "activate", fmt.Sprint(nextRuleVersion-1), "--timeout=60s")
+	w.sleep(drawFaultDuration(random))
+	if signalProcesses(paused, syscall.SIGCONT); withdrawal.wait() && w.sleep(settleTimeout) {
+		for _, target := range w.listRunningNodes() {
+			if rules := target.node.GetStatus().Rules; rules != nil && rules.InForce == uint8(nextRuleVersion) {
+				w.fail("command", "%s has succeeded, but version %d is in force on %s", withdrawal, rules.InForce, target.config.Name)
+			}
+		}
 	}
 }
 
@@ -272,6 +306,12 @@ func (w *world) runFault(random *rand.Rand) {
 
 // wipeNodes is a forced command, which may remove a last copy.
 func (w *world) wipeNodes(random *rand.Rand, directories ...nodeDirectory) {
+	defer w.noteWipe(directories...)()
+	w.operate(random, operation{arguments: append([]string{"fault", "wipe"}, listNames(directories)...)})
+}
+
+// noteWipe must precede a wipe, and its result follow it.
+func (w *world) noteWipe(directories ...nodeDirectory) (finish func()) {
 	w.requireOperator()
 	w.changeEpisode(func(e *episodeState) {
 		e.destroyedDiskCount, e.hasDeletingCommand = e.destroyedDiskCount+len(directories), true
@@ -280,8 +320,7 @@ func (w *world) wipeNodes(random *rand.Rand, directories ...nodeDirectory) {
 		directory.machine.isDiskReplaced.Store(true)
 		directory.machine.ReadDisk(func() { w.endangerHeights(readHeldHeights(directory.getDataPath()))() })
 	}
-	defer w.endangerHeights(inventory.AllHeights().Subtract(newHeights(1, readLocked(w, w.chain.getHeight)-min(readLocked(w, w.chain.getHeight), w.depth))))()
-	w.operate(random, operation{arguments: append([]string{"fault", "wipe"}, listNames(directories)...)})
+	return w.endangerHeights(inventory.AllHeights().Subtract(newHeights(1, readLocked(w, w.chain.getHeight)-min(readLocked(w, w.chain.getHeight), w.depth))))
 }
 
 func (w *world) runChurn(random *rand.Rand) {
@@ -338,7 +377,12 @@ func (w *world) removeHost(random *rand.Rand, host *computer) {
 	w.requireOperator()
 	w.changeEpisode(func(e *episodeState) { e.hasDeletingCommand = true })
 	remainingCount := len(filterSlice(w.listNodeDirectories(), func(directory nodeDirectory) bool { return directory.machine != host }))
-	planned := operation{arguments: []string{"host", "remove", host.getAgentAddress()}, operator: drawElement(random, w.operators...), mayFail: remainingCount < 2 || w.getEpisode().destroyedDiskCount > 0}
+	// Nothing repairs the files of a drained node, and blocks that cannot be read may be the last copies.
+	hasDamagedLeaver := slices.ContainsFunc(w.listAllNodeDirectories(), func(directory nodeDirectory) bool {
+		return directory.machine == host && directory.hasLeft && w.isDamaged(directory.getDataPath())
+	})
+	planned := operation{arguments: []string{"host", "remove", host.getAgentAddress()}, operator: drawElement(random, w.operators...)}
+	planned.mayFail = remainingCount < 2 || w.getEpisode().destroyedDiskCount > 0 || hasDamagedLeaver
 	planned.checkEffect = func([]string) error {
 		if paths := listDataPaths(host); len(paths) > 0 {
 			return fmt.Errorf("%v remain", paths)

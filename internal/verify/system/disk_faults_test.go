@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
 
@@ -183,6 +184,12 @@ func (w *world) damageFile(random *rand.Rand, directory nodeDirectory, part stri
 	if part != "history" || random.IntN(2) == 0 {
 		w.killNodesBelow(directory.path)
 	}
+	var path string
+	defer func() {
+		if filepath.Base(path) == storage.LabelFileName { // Only a start reads it, and this episode has the remedy.
+			w.killNodesBelow(directory.path)
+		}
+	}()
 	w.destroyData(directory.machine, func() error {
 		dataPath := directory.getDataPath()
 		before := readIntactHeights(dataPath)
@@ -194,7 +201,10 @@ func (w *world) damageFile(random *rand.Rand, directory nodeDirectory, part stri
 		if entries = filterSlice(entries, func(entry fs.DirEntry) bool { return entry.Type().IsRegular() }); len(entries) == 0 {
 			return nil
 		}
-		path := filepath.Join(directory.getDataPath(), part, drawElement(random, entries...).Name())
+		if part == "history" && random.IntN(3) == 0 { // The newest segments and the label sort last.
+			entries = entries[max(0, len(entries)-4):]
+		}
+		path = filepath.Join(directory.getDataPath(), part, drawElement(random, entries...).Name())
 		contents, err := os.ReadFile(path)
 		// Most of a preallocated file is zero.
 		offset, kind := random.IntN(1+len(strings.TrimRight(string(contents), "\x00"))), drawElement(random, "flip", "flip", "zero", "truncate", "delete")

@@ -1,9 +1,11 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -102,8 +105,36 @@ func readIntactHeights(dataPaths ...string) (intact heights) {
 
 // checkLastCopies fails if no disk holds a block of which a client had an answer, unless a fault explains that.
 func (w *world) checkLastCopies() {
+	missing := w.findMissingHeights(nil)
+	w.runLocked(func() {
+		unexplained := missing.Subtract(newHeights(w.chain.answered.Height+1, math.MaxUint64-1)).Subtract(w.blocks.listExcused())
+		if len(unexplained) > 0 && w.archiveCount > 0 {
+			w.failLocked("last-copy", "no disk holds heights %s, and no fault has removed their last copy", unexplained)
+		} else if len(missing) > 0 {
+			w.writeLine("test", "heights %s are lost", missing)
+			w.blocks.lost = uniteHeights(w.blocks.lost, missing)
+		}
+		w.blocks.endangered = filterSlice(w.blocks.endangered, func(endangered *endangeredHeights) bool { return time.Now().Before(endangered.until) })
+	})
+}
+
+// checkHandOver fails if only the disks of the drained nodes hold a block, unless a fault has destroyed a copy.
+func (w *world) checkHandOver(drainedNames []string) {
+	missing := w.findMissingHeights(drainedNames)
+	w.runLocked(func() {
+		if missing = missing.Subtract(w.blocks.listExcused()); len(missing) > 0 && w.archiveCount > 0 && w.episode.destroyedDiskCount == 0 {
+			w.failLocked("last-copy", "%v have drained, although no other disk holds heights %s", drainedNames, missing)
+		}
+	})
+}
+
+// findMissingHeights returns the answered heights that are not known to be lost, and that only the nodes of ignoredNames may hold.
+func (w *world) findMissingHeights(ignoredNames []string) heights {
 	missing := readLocked(w, func() heights { return newHeights(1, w.chain.answered.Height).Subtract(w.blocks.lost) })
 	machines := w.listNodeMachines()
+	listDataPaths := func(target *computer) []string {
+		return filterSlice(listDataPaths(target), func(path string) bool { return !slices.Contains(ignoredNames, filepath.Base(filepath.Dir(path))) })
+	}
 	for _, target := range machines {
 		if len(missing) > 0 {
 			target.ReadDisk(func() { missing = missing.Subtract(readIntactHeights(listDataPaths(target)...)) })
@@ -123,16 +154,30 @@ func (w *world) checkLastCopies() {
 			running.Machine.ReadDisk(func() { missing = missing.Subtract(readHeldHeights(path)) })
 		}
 	}
-	w.runLocked(func() {
-		unexplained := missing.Subtract(newHeights(w.chain.answered.Height+1, math.MaxUint64-1)).Subtract(w.blocks.listExcused())
-		if len(unexplained) > 0 && w.archiveCount > 0 {
-			w.failLocked("last-copy", "no disk holds heights %s, and no fault has removed their last copy", unexplained)
-		} else if len(missing) > 0 {
-			w.writeLine("test", "heights %s are lost", missing)
-			w.blocks.lost = uniteHeights(w.blocks.lost, missing)
+	// A forced resync moves a forked history to the quarantine. The check of the archive nodes requires that its blocks return.
+	for _, target := range machines {
+		if unexplained := missing.Subtract(readLocked(w, w.blocks.listExcused)); len(unexplained) > 0 && w.archiveCount > 0 {
+			target.ReadDisk(func() {
+				missing = missing.Subtract(unexplained.Subtract(unexplained.Subtract(w.readQuarantinedHeights(listDataPaths(target)...))))
+			})
 		}
-		w.blocks.endangered = filterSlice(w.blocks.endangered, func(endangered *endangeredHeights) bool { return time.Now().Before(endangered.until) })
-	})
+	}
+	return missing
+}
+
+// readQuarantinedHeights returns the intact blocks of the history files in the quarantines of dataPaths.
+func (w *world) readQuarantinedHeights(dataPaths ...string) (intact heights) {
+	for _, dataPath := range dataPaths {
+		paths, _ := filepath.Glob(filepath.Join(dataPath, storage.QuarantineDirectoryName, "*-*scending.*"))
+		for _, path := range paths {
+			directory, err := os.MkdirTemp(w.directory, "quarantined")
+			_, name, _ := strings.Cut(filepath.Base(path), "-")
+			w.requireSuccess(cmp.Or(err, os.Link(path, filepath.Join(ensureDirectory(filepath.Join(directory, "history")), name))))
+			intact = uniteHeights(intact, readIntactHeights(directory))
+			w.requireSuccess(os.RemoveAll(directory))
+		}
+	}
+	return intact
 }
 
 // readStoredHeights returns the heights in the history stores, which their objects' names begin with.
@@ -148,8 +193,12 @@ func (w *world) readStoredHeights() (stored heights) {
 }
 
 // subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history.
+// A drained node never starts.
 func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
 	for _, path := range dataPaths {
+		if statefile.Exists(filepath.Join(filepath.Dir(path), "drained")) {
+			continue
+		}
 		head, _, _ := store.ReadHead(path)
 		for _, gap := range missing.Subtract(newHeights(1, getLastHeight(readIntactHeights(path)))) {
 			last := min(gap.Last, head)
@@ -237,6 +286,9 @@ func (w *world) checkAnswersSurvivedPowerLoss(target *computer) {
 // whose files no fault of this episode has touched.
 func (w *world) findSurvivingHeight() (highest uint64) {
 	for _, directory := range w.listNodeDirectories() {
+		if w.hostCount > 0 && findAgent(directory.machine) == nil { // A recovery counts a host that is silent from its start as lost.
+			continue
+		}
 		directory.machine.ReadDisk(func() {
 			height, blockID, err := store.ReadHead(directory.getDataPath())
 			if err == nil && !directory.machine.isDiskReplaced.Load() && height <= readLocked(w, w.chain.getHeight) &&

@@ -15,8 +15,8 @@ type action struct {
 	name   string
 	weight int
 	run    func(w *world, random *rand.Rand)
-	// needsAgents excludes a one-machine network.
-	needsAgents bool
+	// needsAgents excludes a one-machine network, and needsOneMachine all others.
+	needsAgents, needsOneMachine bool
 	// destroysDisk limits an episode to one such action, since the fault model limits those.
 	destroysDisk bool
 	// isExclusive gives the action an episode of its own.
@@ -37,8 +37,14 @@ type episodeState struct {
 	hasCrashedAgent bool
 	// hasRecovery is set once a recovery has begun, which the remedies may have to finish.
 	hasRecovery bool
+	// hasRivalBranch is set if a disk may hold blocks that an earlier recovery of this episode has dropped.
+	hasRivalBranch bool
+	// recoveryCount is the number of 'recover' commands that have started.
+	recoveryCount int
 	// survivingHeight must be below the start of the next epoch.
 	survivingHeight uint64
+	// minSurvivingHeight is the head of an intact disk of a drained or hand-started node.
+	minSurvivingHeight uint64
 	// latencyExemptionCount is the number of faults whose share of the roster the monitor cannot see.
 	latencyExemptionCount int
 	// endExemptions belong to the faults that last until the remedies heal them.
@@ -50,13 +56,13 @@ type episodeState struct {
 }
 
 func listActions() []action {
-	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listSequences(), listLayoutChanges())
+	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listLedgerCommands(), listSequences(), listLayoutChanges())
 }
 
 func (w *world) drawActions() (drawn []action) {
 	var candidates []action
 	for _, candidate := range listActions() {
-		if (w.hostCount > 0 || !candidate.needsAgents) && (*onlyActions == "" || slices.Contains(strings.Split(*onlyActions, ","), candidate.name)) {
+		if (w.hostCount > 0 && !candidate.needsOneMachine || w.hostCount == 0 && !candidate.needsAgents) && (*onlyActions == "" || slices.Contains(strings.Split(*onlyActions, ","), candidate.name)) {
 			candidates = append(candidates, slices.Repeat([]action{candidate}, candidate.weight)...)
 		}
 	}
@@ -96,6 +102,7 @@ func (w *world) runEpisode(actions []action) {
 	w.writeLine("test", "REMEDIES begin")
 	w.restoreHealth()
 	w.checkAllAnswers()
+	w.checkLedgerCommands()
 	w.resetEpisode(1)
 	w.restoreSize()
 	w.sleep(drawDuration(w.random, 4*time.Second))

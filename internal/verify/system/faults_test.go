@@ -113,12 +113,14 @@ func (w *world) applyStartCrash(started *machine.Process) {
 }
 
 func (w *world) pauseProcesses(random *rand.Rand, targets []*machine.Process) {
-	for _, target := range targets {
-		target.Signal(syscall.SIGSTOP)
-	}
+	signalProcesses(targets, syscall.SIGSTOP)
 	w.sleep(drawFaultDuration(random))
+	signalProcesses(targets, syscall.SIGCONT)
+}
+
+func signalProcesses(targets []*machine.Process, signal syscall.Signal) {
 	for _, target := range targets {
-		target.Signal(syscall.SIGCONT)
+		target.Signal(signal)
 	}
 }
 

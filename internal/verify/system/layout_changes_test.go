@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,7 +27,7 @@ func listLayoutChanges() []action {
 		{name: "swap-addresses", weight: 3, needsAgents: true, isExclusive: true, run: (*world).swapAddresses},
 		{name: "return-replaced-host", weight: 5, needsAgents: true, isExclusive: true, run: (*world).returnReplacedHost},
 		{name: "lose-state-file", weight: 2, isExclusive: true, run: (*world).loseStateFile},
-		{name: "use-copy", weight: 3, isExclusive: true, run: (*world).useCopy},
+		{name: "use-copy", weight: 10, needsOneMachine: true, isExclusive: true, run: (*world).useCopy},
 		{name: "start-by-hand", weight: 6, needsAgents: true, isExclusive: true, run: (*world).startByHand},
 	}
 }
@@ -51,6 +52,14 @@ func (w *world) swapAddresses(random *rand.Rand) {
 	hosts := shuffleSlice(random, w.listHosts(false))[:2]
 	w.requireOperator()
 	w.continueEpisode()
+	movesAllNodes := !slices.ContainsFunc(w.listRunningNodes(), func(running *nodeProcess) bool {
+		return running.Machine != hosts[0].Machine && running.Machine != hosts[1].Machine
+	})
+	if movesAllNodes { // No node is left from which a client could learn an address.
+		defer w.exemptFromLatency()()
+		defer func() { w.openPool(w.listRunningNodes()) }()
+	}
+	w.swapImages(hosts[0], hosts[1])
 	w.runWhileOff(func() error {
 		first, second := hosts[0].directory, hosts[1].directory
 		w.moveDamage(first, second)
@@ -60,6 +69,15 @@ func (w *world) swapAddresses(random *rand.Rand) {
 	for _, operator := range w.operators {
 		w.startCommand(operator, "up", "--timeout=30s").wait()
 	}
+}
+
+// swapImages lets the images follow their disks. Otherwise a restore would clone a running host.
+func (w *world) swapImages(first, second *computer) {
+	w.runLocked(func() {
+		for index, image := range w.images {
+			w.images[index].machine = cmp.Or(map[*computer]*computer{first: second, second: first}[image.machine], image.machine)
+		}
+	})
 }
 
 // moveDamage lets the damage that the test has recorded below either directory apply to both.
@@ -114,31 +132,58 @@ func (w *world) loseStateFile(random *rand.Rand) {
 
 // useCopy runs destructive commands in a copy of a one-machine network, whose data may be linked. The original must not notice.
 func (w *world) useCopy(random *rand.Rand) {
-	if w.hostCount > 0 {
-		return
+	if random.IntN(2) == 0 { // The port of a stopped node is free for its copy.
+		w.requireOperator()
+		w.requireCommand(w.local, "fault", "kill", drawElement(random, w.listRunningNodes()...).config.Name)
 	}
 	directory, running := w.local.Root+fmt.Sprint(restoredDirectoryPrefix, random.Uint32()), w.listRunningNodes()
 	w.local.ReadDisk(func() { w.requireSuccess(copyTree(w.local.directory, directory)) })
 	linked := drawElement(random, running...).config
-	if part := drawElement(random, "", "data", "data/history", "data/log"); part != "" {
-		path := filepath.Join(directory, "nodes", linked.Name, part)
-		w.requireSuccess(cmp.Or(os.RemoveAll(path), os.Symlink(filepath.Join(filepath.Dir(linked.DataDirectory), part), path)))
+	data := filepath.Join("nodes", linked.Name, "data")
+	for _, part := range []string{drawElement(random, "", data, data+"/history", data+"/log"), drawElement(random, "", "genesis", "releases")} {
+		if path := filepath.Join(directory, part); part != "" {
+			w.requireSuccess(cmp.Or(os.RemoveAll(path), os.Symlink(filepath.Join(w.local.directory, part), path)))
+		}
 	}
+	sharedPaths := listSharedFiles(w.local)
 	for range 3 {
 		arguments := drawElement(random, []string{"up", "--timeout=10s"}, []string{"down"}, []string{"fault", "wipe", "--all"}, []string{"up", "--adopt", linked.Name, "--timeout=10s"})
 		w.startCommand(w.local, append(arguments, "--dir", directory)...).wait()
+		if slices.ContainsFunc(readLocked(w, func() []*nodeProcess { return w.nodes }), func(started *nodeProcess) bool {
+			return strings.HasPrefix(started.config.DataDirectory, directory)
+		}) {
+			w.fail("command", "a node of a copy has started beside the original")
+		}
 	}
 	w.startCommand(w.local, "down", "--delete", "--dir", directory).wait()
 	if w.sleep(3 * time.Second); slices.ContainsFunc(running, func(original *nodeProcess) bool { return original.GetState() != process.Running }) {
 		w.fail("command", "a command in a copy has stopped a node of the original")
+	} else if deleted := filterSlice(sharedPaths, func(path string) bool { return !statefile.Exists(path) }); len(deleted) > 0 {
+		w.fail("command", "a command in a copy has deleted the original's %v", deleted)
 	}
+}
+
+// listSharedFiles returns the genesis files and the releases of target.
+func listSharedFiles(target *computer) []string {
+	genesisPaths, _ := filepath.Glob(filepath.Join(target.directory, "genesis", "[^.]*"))
+	releasePaths, _ := filepath.Glob(filepath.Join(target.directory, "releases", "[^.]*"))
+	return slices.Concat(genesisPaths, releasePaths)
 }
 
 // startByHand adds validators that no host manages. They may become a quorum, beside which a recovery must not start.
 func (w *world) startByHand(random *rand.Rand) {
+	managed, losesDisks := shuffleSlice(random, w.listNodeDirectories()), random.IntN(4) == 0
+	if losesDisks { // The only disk that survives knows none of the new validators.
+		w.requireCommand(w.operators[0], "fault", "kill", managed[0].name)
+	}
 	template, owner := w.listRunningNodes()[0].config, w.addComputer(fmt.Sprint(manualMachinePrefix, random.Uint32N(1000)))
 	var names []string
-	for index := range drawElement(random, 1, 1, 2, min(6, len(w.listRunningNodes())+2)) {
+	maxCount := min(6, len(w.listRunningNodes())+2)
+	count := drawElement(random, 1, 1, 2, maxCount)
+	if losesDisks {
+		count = drawElement(random, count, maxCount)
+	}
+	for index := range count {
 		name := fmt.Sprint(owner.Name, "-", index)
 		directory := filepath.Join(owner.directory, "nodes", name)
 		config := nodeconfig.Config{
@@ -158,21 +203,26 @@ func (w *world) startByHand(random *rand.Rand) {
 	for _, operator := range w.operators {
 		w.requireCommand(operator, "status")
 	}
-	switch random.IntN(4) {
-	case 0:
+	switch kind := random.IntN(4); {
+	case losesDisks:
+		running := w.listRunningNodes()
+		height := running[len(running)-1].node.GetStatus().AcceptedHeight // It is a hand-started one.
+		endExemption := w.exemptFromLatency()
+		w.openPool(running) // The clients may know only nodes that are about to be wiped.
+		endExemption()
+		w.wipeNodes(random, managed[1:]...)
+		w.changeEpisode(func(e *episodeState) { e.survivingHeight, e.minSurvivingHeight = height, height })
+		w.runNeedlessRecovery(random)
+	case kind == 0:
 		w.runRestart(random)
-	case 1:
+	case kind == 1:
 		w.runDown(random)
-	case 2:
+	case kind == 2:
 		w.runNeedlessRecovery(random)
 	default:
-		for _, running := range owner.ListProcesses() {
-			running.Signal(syscall.SIGSTOP)
-		}
+		signalProcesses(owner.ListProcesses(), syscall.SIGSTOP)
 		w.runNeedlessRecovery(random)
-		for _, running := range owner.ListProcesses() {
-			running.Signal(syscall.SIGCONT)
-		}
+		signalProcesses(owner.ListProcesses(), syscall.SIGCONT)
 	}
 	w.restoreHealth()
 	w.changeEpisode(func(e *episodeState) { e.actionCount, e.hasDiskFault, e.hasCrashedAgent = 1, false, false })

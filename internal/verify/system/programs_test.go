@@ -222,6 +222,7 @@ func findAgent(host *computer) *machine.Process {
 type command struct {
 	*machine.Process
 	world          *world
+	operator       *computer
 	stdout, stderr outputBuffer
 }
 
@@ -229,11 +230,15 @@ type command struct {
 func (w *world) startCommand(operator *computer, arguments ...string) *command {
 	w.boot(operator)
 	w.writeLine("test", "%s runs: %s", operator.Name, strings.Join(arguments, " "))
-	w.runLocked(func() { w.commandCount++ })
+	w.runLocked(func() {
+		if w.commandCount++; arguments[0] == "recover" {
+			w.episode.recoveryCount++
+		}
+	})
 	if !slices.Contains(arguments, "--dir") {
 		arguments = append(slices.Clip(arguments), "--dir", operator.directory)
 	}
-	started := &command{world: w}
+	started := &command{world: w, operator: operator}
 	started.Process = operator.Start(machine.Command{
 		Arguments: slices.Concat([]string{getBinaryPath(operator, defaultRelease)}, arguments, []string{"--json"}), Stdin: strings.NewReader(""), Stdout: &started.stdout, Stderr: &started.stderr,
 	})
@@ -251,6 +256,9 @@ func (c *command) wait() bool {
 		return false
 	}
 	c.world.writeLine("test", "%s exits with status %d", c, c.Wait())
+	if c.Wait() == 0 && c.Arguments[1] == "recover" {
+		c.world.noteRecovery(c.operator, c)
+	}
 	return c.Wait() == 0
 }
 

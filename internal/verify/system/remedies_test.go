@@ -1,19 +1,23 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 const (
@@ -199,7 +203,7 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		for _, withheld := range listed.Detail.WithheldRanges {
 			// The lost block was their proof.
 			if lost.Contains(withheld.Last+1) && !run("adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last)) {
-				lost = w.recordUnprovableHeights(withheld.Last)
+				lost = w.recordUnprovableHeights(withheld)
 			}
 		}
 	}
@@ -209,25 +213,42 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	return isUp && len(unfinished) == 0 && len(status.MissingHeights) == 0
 }
 
-// recordUnprovableHeights counts the span of height as lost if its last block is, since its ID list was lost with that block.
+// recordUnprovableHeights counts the withheld heights of one span as lost, if its last block is and no disk has its ID list.
 // It returns all lost heights.
-func (w *world) recordUnprovableHeights(height uint64) heights {
-	spanLength := w.snapshotInterval
-	spanEnd := (height + spanLength - 1) / spanLength * spanLength
+func (w *world) recordUnprovableHeights(withheld client.HeightRange) heights {
+	spanEnd := (withheld.Last + w.snapshotInterval - 1) / w.snapshotInterval * w.snapshotInterval
+	isListed := w.hasIDList(withheld.Last)
 	return readLocked(w, func() heights {
-		if w.blocks.lost.Contains(spanEnd) {
-			w.blocks.lost = uniteHeights(w.blocks.lost, newHeights(spanEnd-spanLength+1, spanEnd))
+		if w.blocks.lost.Contains(spanEnd) && !isListed {
+			w.blocks.lost = uniteHeights(w.blocks.lost, newHeights(max(withheld.First, spanEnd-w.snapshotInterval+1), withheld.Last))
 		}
 		return w.blocks.lost
 	})
 }
 
+// hasIDList reports whether the disk of a node that has not drained has the ID list of the span of height.
+func (w *world) hasIDList(height uint64) (isFound bool) {
+	for _, directory := range w.listNodeDirectories() {
+		genesis, err := host.NewLocal(host.Options{RootDirectory: directory.machine.directory}).ReadGenesis()
+		directory.machine.ReadDisk(func() {
+			if err != nil {
+				return
+			}
+			if disk, err := store.ReadAncestry(directory.getDataPath(), genesis); err == nil && height <= disk.Accumulator.GetHead().Height {
+				isFound = isFound || disk.FindIDList(disk.Accumulator.GetSpan(height)) != nil
+			}
+		})
+	}
+	return isFound
+}
+
 func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) bool) {
 	for _, listed := range status.Nodes {
-		if listed.State == "drained" || listed.Disk.Reason == "" || listed.Disk.Reason == "available" {
+		isDamaged := w.isDamaged(listed.DataDirectory)
+		mayHoldMissingBlocks := isDamaged && len(status.MissingHeights) > 0
+		if listed.State == "drained" && !mayHoldMissingBlocks || listed.Disk.Reason == "" || listed.Disk.Reason == "available" {
 			continue
 		}
-		isDamaged := w.isDamaged(listed.DataDirectory)
 		// An interrupted resync or wipe may have written only some of its labels.
 		if episode := w.getEpisode(); episode.destroyedDiskCount == 0 && !episode.hasDeletingCommand && !isDamaged {
 			w.fail("resume", "the disk of %s is unavailable, although no fault has destroyed it: %s", listed.Name, listed.Reason)
@@ -254,7 +275,7 @@ func (w *world) listDestroyedFlags() (flags []string) {
 
 func (w *world) recordSurvivingHeight() {
 	height := w.findSurvivingHeight()
-	w.changeEpisode(func(e *episodeState) { e.survivingHeight = height })
+	w.changeEpisode(func(e *episodeState) { e.survivingHeight = max(height, e.minSurvivingHeight) })
 }
 
 // recoverChain declares more in each round: the lost hosts, the replaced disks, and then --force.
@@ -267,20 +288,32 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	}
 	if round > 2 {
 		flags = append(flags, "--force", "--trust-snapshot")
-		w.removeSupersededData()
 	}
 	w.recordSurvivingHeight()
-	w.startCommand(operator, w.formatRecovery(append(flags, "--timeout=2m")...)...).wait()
+	flags = append(flags, "--timeout=2m")
+	started := w.startCommand(operator, w.formatRecovery(flags...)...)
+	if started.wait() {
+		return
+	}
+	if branches := branchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(branches) > 0 && w.getEpisode().hasRivalBranch {
+		newest := slices.MaxFunc(branches, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a[2]), len(b[2])), cmp.Compare(a[2], b[2])) })
+		w.startCommand(operator, w.formatRecovery(append(flags, "--keep", newest[1])...)...).wait()
+	} else if round > 1 {
+		w.removeSupersededData(started.getErrorText())
+	}
 }
 
-// removeSupersededData gives up each data directory without a record whose node has one on another host, as a refused recovery advises.
-func (w *world) removeSupersededData() {
+// branchPattern matches the block ID and the epoch of each branch that a refused recovery lists.
+var branchPattern = regexp.MustCompile(`([0-9a-f]{64}) +height \d+, epoch (\d+)`)
+
+// removeSupersededData gives up each data directory without a record whose node has one on another host, if the refusal of a recovery names it.
+func (w *world) removeSupersededData(refusal string) {
 	recorded := w.listAllNodeDirectories()
 	for _, target := range w.listHosts(false) {
 		paths, _ := filepath.Glob(filepath.Join(target.directory, "nodes", "n*"))
 		for _, path := range paths {
 			isElsewhere := slices.ContainsFunc(recorded, func(other nodeDirectory) bool { return other.name == filepath.Base(path) && other.machine != target })
-			if isElsewhere && !statefile.Exists(filepath.Join(path, "record.json")) {
+			if isElsewhere && strings.Contains(refusal, filepath.Base(path)+"@"+target.getAgentAddress()) && !statefile.Exists(filepath.Join(path, "record.json")) {
 				w.writeLine("test", "deleting %s", path)
 				w.destroyData(target, func() error { return os.RemoveAll(path) })
 			}

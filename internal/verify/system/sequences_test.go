@@ -1,16 +1,25 @@
 package system
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"rowena.example/snownet/internal/storage/retention"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // listSequences returns the actions that lead to states which independent draws rarely reach.
 func listSequences() []action {
 	return []action{
 		{name: "lose-quorum", weight: 12, isExclusive: true, run: (*world).loseQuorum},
+		{name: "drop-blocks", weight: 4, isExclusive: true, run: (*world).dropBlocks},
+		{name: "lose-all-but-leaver", weight: 3, isExclusive: true, run: (*world).loseAllButLeaver},
+		{name: "work-without-archive", weight: 3, isExclusive: true, run: (*world).workWithoutArchive},
+		{name: "delete-hidden-disk", weight: 3, isExclusive: true, run: (*world).deleteHiddenDisk},
 		{name: "hide-quorum", weight: 4, isExclusive: true, run: (*world).hideQuorum},
 		{name: "lose-successor", weight: 5, isExclusive: true, run: (*world).loseSuccessor},
 		{name: "delete-beside-damage", weight: 4, isExclusive: true, run: (*world).deleteBesideDamage},
@@ -38,6 +47,9 @@ func (w *world) loseQuorum(random *rand.Rand) {
 		w.operate(random, operation{arguments: []string{"fault", "kill", directories[len(victims)].name}})
 	}
 	w.sleep(drawFaultDuration(random))
+	if random.IntN(2) == 0 {
+		w.runTransfer(random, w.operators[0]) // The first recovery among the remedies is this operator's.
+	}
 	for _, victim := range victims {
 		switch kind := random.IntN(7); {
 		case victim.machine.isRetired.Load():
@@ -61,6 +73,135 @@ func (w *world) loseQuorum(random *rand.Rand) {
 		w.recordSurvivingHeight()
 		w.operate(random, operation{arguments: w.formatRecovery(w.listDestroyedFlags()...)})
 	}
+}
+
+// hideDisk makes the disk of hidden unavailable until the result is called. It cuts the host off, or its power, only if it has no node of needed.
+func (w *world) hideDisk(random *rand.Rand, hidden nodeDirectory, needed ...nodeDirectory) (reveal func()) {
+	host := hidden.machine
+	if w.hostCount == 0 || random.IntN(3) == 0 || slices.ContainsFunc(needed, func(other nodeDirectory) bool { return other.machine == host }) {
+		return drawElement(random, w.unmount, w.unmountLinkTarget)(host, hidden.getDataPath())
+	}
+	if host.isDiskReplaced.Store(true); random.IntN(3) == 0 {
+		others := filterSlice(w.listHosts(false), func(other *computer) bool { return other != host })
+		fault := linkFault{sources: listAddresses([]*computer{host}), destinations: listAddresses(slices.Concat(others, w.operators))}
+		fault.link.IsCut = true
+		return w.links.addFault(fault)
+	}
+	host.heldOffCount.Add(1)
+	host.CutPower()
+	return func() {
+		host.heldOffCount.Add(-1)
+		w.waitForAgents([]*computer{host})
+	}
+}
+
+// dropBlocks recovers from a disk that is behind. Another one, with the dropped blocks and perhaps damage, returns afterwards.
+func (w *world) dropBlocks(random *rand.Rand) {
+	hidden, _ := w.drawNodeDirectory(random)
+	others := shuffleSlice(random, filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other != hidden }))
+	operator, survivor := drawElement(random, w.operators...), others[0]
+	w.requireOperator()
+	w.requireCommand(operator, "fault", "kill", survivor.name)
+	w.continueEpisode()
+	w.sleep(drawFaultDuration(random))
+	w.runTransfer(random, operator)
+	if len(others) > 3 && random.IntN(4) == 0 {
+		w.drainNodes(random, hidden.name)
+	}
+	w.wipeNodes(random, others[1:]...)
+	switch random.IntN(4) {
+	case 0, 1:
+		w.damageFile(random, hidden, "log")
+	case 2:
+		w.damageFile(random, survivor, "log")
+		w.damageFile(random, survivor, "history")
+	}
+	reveal := w.hideDisk(random, hidden, others...)
+	w.changeEpisode(func(e *episodeState) { e.hasRecovery, e.hasRivalBranch = true, true })
+	w.recordSurvivingHeight()
+	w.operate(random, operation{arguments: w.formatRecovery("--timeout=2m"), operator: operator})
+	w.sleep(drawFaultDuration(random))
+	reveal()
+	w.startCommand(operator, "fault", "start", hidden.name, "--timeout=5s").wait()
+	w.runTransfer(random, operator)
+}
+
+// loseAllButLeaver wipes every node but a drained one, whose disk may be unavailable or restored. No epoch may drop its readable blocks.
+func (w *world) loseAllButLeaver(random *rand.Rand) {
+	leaver, _ := w.drawNodeDirectory(random)
+	if readLocked(w, func() bool { return len(w.blocks.damaged) > 0 }) || !w.drainNodes(random, leaver.name) {
+		return
+	}
+	w.sleep(stopCheckDelay + drawFaultDuration(random))
+	w.waitForAgents(w.listHosts(false))
+	var height uint64
+	leaver.machine.ReadDisk(func() { height, _, _ = store.ReadHead(leaver.getDataPath()) })
+	others := w.listNodeDirectories()
+	finishWipe := w.noteWipe(others...)
+	w.requireCommand(w.operators[0], append([]string{"fault", "wipe"}, listNames(others)...)...)
+	finishWipe()
+	w.continueEpisode()
+	w.changeEpisode(func(e *episodeState) { e.hasRecovery, e.survivingHeight, e.minSurvivingHeight = true, height, height })
+	if kind := random.IntN(3); kind == 0 && w.hostCount > 0 {
+		w.reinstallHost(leaver.machine, true)
+		w.waitForAgents([]*computer{leaver.machine})
+		w.sleep(time.Second)
+	} else if kind == 1 { // It counts as lost if another disk has a block, but the chain must not start from the genesis.
+		w.changeEpisode(func(e *episodeState) { e.survivingHeight, e.minSurvivingHeight, e.hasRivalBranch = 1, 1, true })
+		defer w.hideDisk(random, leaver, others...)()
+	}
+	w.operate(random, operation{arguments: w.formatRecovery("--force", "--timeout=1m")})
+}
+
+// deleteHiddenDisk tries to drain or delete a node whose disk is unavailable.
+func (w *world) deleteHiddenDisk(random *rand.Rand) {
+	hidden, _ := w.drawNodeDirectory(random)
+	w.requireOperator()
+	w.continueEpisode()
+	defer w.hideDisk(random, hidden)()
+	if w.sleep(drawFaultDuration(random)); random.IntN(3) == 0 {
+		w.deleteUnforced(random, hidden)
+	} else {
+		w.drainNodes(random, hidden.name)
+	}
+}
+
+// workWithoutArchive requires that nodes can leave and join while the only archive node is stopped.
+func (w *world) workWithoutArchive(random *rand.Rand) {
+	archives, operator := w.listArchives(), drawElement(random, w.operators...)
+	if len(archives) != 1 || readLocked(w, w.blocks.mayHaveLoss) {
+		return
+	}
+	w.requireOperator()
+	if count := maxNodeCount - len(w.listNodeDirectories()); count > 0 {
+		w.requireCommand(operator, "add", "--count", fmt.Sprint(count))
+	}
+	w.requireCommand(operator, "fault", "kill", archives[0].name)
+	w.sleep(15*time.Second + drawFaultDuration(random)) // The others prune until few of them hold each new block.
+	others := shuffleSlice(random, filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive }))
+	leavers := others[:drawElement(random, 1, 3)]
+	if holders := findFewestHolders(others); len(holders) <= retention.TargetCopyCount {
+		leavers = holders
+	}
+	w.requireCommand(operator, append([]string{"drain"}, listNames(leavers)...)...)
+	w.requireCommand(operator, "add")
+}
+
+// findFewestHolders returns those of directories that hold the block with the fewest copies among them.
+func findFewestHolders(directories []nodeDirectory) []nodeDirectory {
+	held, fewest := map[nodeDirectory]heights{}, directories
+	for _, directory := range directories {
+		directory.machine.ReadDisk(func() { held[directory] = readHeldHeights(directory.getDataPath()) })
+	}
+	for _, directory := range directories {
+		for _, stored := range held[directory] {
+			holders := filterSlice(directories, func(other nodeDirectory) bool { return held[other].Contains(stored.First) })
+			if len(holders) >= retention.TargetCopyCount && len(holders) < len(fewest) {
+				fewest = holders
+			}
+		}
+	}
+	return fewest
 }
 
 // hideQuorum runs a recovery while intact disks are unmounted or cut off. It must not start a second chain.

@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	accountCount   = 48
-	openingBalance = 1_000_000
-	agentPort      = 7400
+	// The SDK's clients pay from the first clientAccountCount accounts.
+	accountCount, clientAccountCount = 52, 48
+	openingBalance                   = 1_000_000
+	agentPort                        = 7400
 	// networkDirectoryName is the --dir of a machine's agent or commands.
 	networkDirectoryName = "network"
 )
@@ -77,6 +78,7 @@ type computer struct {
 	isDiskReplaced   atomic.Bool
 	isChangingMounts atomic.Bool
 	poweredOffAt     atomic.Pointer[time.Time]
+	ledgerUse        ledgerUse
 }
 
 func (c *computer) getAgentAddress() string { return netip.AddrPortFrom(c.GetIP(), agentPort).String() }
