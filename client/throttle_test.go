@@ -40,7 +40,7 @@ func TestThrottleOfAStallEndsWithTheStall(t *testing.T) {
 }
 
 // Each run of consecutive nonces that is answered before an earlier one is a gap in the ledger.
-func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
+func TestLastingOverloadKeepsAnAccountInOrder(t *testing.T) {
 	const capacity = 1000
 	s := newScript(t, 5, 0)
 	for _, peer := range s.peers {
@@ -58,7 +58,6 @@ func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
 	s.advance(20 * time.Second)
 	require.Greater(t, len(s.records)-s.stats.Outstanding, 18*capacity)
 	require.Less(t, countGaps(), 50)
-	require.Less(t, s.countDuplicates(), capacity/5)
 }
 
 func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
@@ -68,4 +67,23 @@ func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
 	}
 	s.advance(8 * time.Second)
 	require.Greater(t, s.peers[0].readCount, 40*maxUnansweredBacklog, "the fixed limit allows 20 times itself in 8 s")
+}
+
+// Every tenth transfer is overtaken for a second, as a busy account's are.
+func TestOvertakenTransfersAreNotResentWhileOthersLackRoom(t *testing.T) {
+	s := newScript(t, 5, 3000)
+	for _, peer := range s.peers {
+		peer.capacity = 100
+	}
+	for range 1000 {
+		s.advance(10 * time.Millisecond)
+		for _, peer := range s.peers {
+			for index, held := range peer.held {
+				if held.index%10 == 0 && held.receivedAt <= s.now && held.receivedAt > s.now-10*time.Millisecond && held.createdAt != 0 {
+					peer.held[index].receivedAt, peer.held[index].createdAt = s.now+time.Second, 0
+				}
+			}
+		}
+	}
+	require.Less(t, s.countDuplicates(), 50)
 }

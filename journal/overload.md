@@ -20,7 +20,7 @@ I rebuilt the hottest account's gaps from the results file, and read the blocks'
 | Change | Before | After |
 | --- | --- | --- |
 | While saturated, transfers without verdicts share the signature budget, and a batch waits 1 s for its verifiers (dense, verifications for each transfer in the worst 2 s) | 4.7 to 10.4, and up to 89 incomplete batches a second | 3.2 to 3.7, and up to 4 |
-| A Pool spends no resend budget while transfers lack room, keeps an account in order under a lasting excess, and offers a refused backlog a quarter less | 13% duplicates on a saturated generator core | Not separable from the noise on real processes. In the scripted model, under 50 gaps and 200 duplicates among 20,000 answers |
+| A Pool spends no resend budget while transfers lack room, keeps an account in order under a lasting excess, and offers a refused backlog a quarter less | 13% duplicates on a saturated generator core | Not separable from the noise on real processes. In the scripted model, under 50 gaps instead of 306 |
 | A Pool's limit on old transfers follows a node's rate (3 validators, offered 220,000/s for 4 s) | 39,800/s, with a tail at 31,000/s on idle cores | 68,000/s |
 | A search for a nonce decodes only the match (`BenchmarkFullBlock`) | 369 to 401 µs. Late losers of double-spends made it 8% of the CPU | 112 to 135 µs |
 | A refusal's line is appended, not encoded (as `BenchmarkAcceptanceLine`) | 1,018 ns | 83 ns |
