@@ -129,7 +129,7 @@ func (f *Forwarder) checkEntries(l *link) {
 				route.PromisedHeight = tip.Height + 1
 			}
 			l.scheduleCheck(entry, route.CheckAt)
-		case f.hasCollectorFailed(l, entry):
+		case f.hasCollectorFailed(l, entry) && !f.isQueuedInOverload(entry): // A saturated collector is suspected while it still forwards.
 			late = append(late, entry)
 		case f.isCrowdedOut(l, entry) || f.isQueuedInOverload(entry):
 			route.PromisedHeight = 0
