@@ -2,7 +2,7 @@
 
 **Problem.** On 150 machines, three times the capacity halved the goodput. On 496 machines, 30,000 transfers/s collapsed for good after 40 s: blocks had 200 to 1,000 transfers while 148,000 waited, half of them of one account.
 
-**Roofline.** An overloaded network should answer what it answers at its capacity, or more, since its blocks and batches are larger. A refusal needs one decoded line and one written line, about 2 µs against 30 for an accepted transfer at its entry validator.
+**Roofline.** An overloaded network should answer what it answers at its capacity, or more, since its blocks and batches are larger. A refusal needs one decoded line and one written line, which I estimate at 2 µs.
 
 ## What the collapse consisted of
 
@@ -28,9 +28,15 @@ I rebuilt the hottest account's gaps from the results file, and read the blocks'
 | The backlog's window follows the share of machines that are 90% busy, with a floor | | Not timed alone |
 | Large rosters take 24 overdue transfers a node, an account with 4,096 gaps must close some first, and gap-closing transfers keep their verdicts | | Not timed alone |
 | Overdue transfers wait 4 s before a resend while saturated | 290,000 resends among 750,000 on 496 machines | Not measured there |
+| They also stay with a collector that is only suspected (600 simulated validators at 150,000/s) | 213,000 resends, 48,700/s | 112,000, 49,500/s |
 
 `scripts/measure_overload.py` ran 24 validators as six machines on two Zen 3 cores with stolen time, at 23,000/s for 7 s, alternately with `7c06ce60`. Until the backlog had gone they answered 18,200, 19,900 and 16,100/s, against 12,900, 13,700 and 14,100/s.
 That includes the other speed work between the two builds. Neither had a demotion, the peak was 249 MiB, the p99 was 145 ms from 5 s after the backlog, and the audits failed only P3.
+
+On two cores of the shared Xeon, that network kept a p99 of 1 s at 21,000/s and missed it at 24,000/s. Offered 72,000/s, it answered 22,300 and 20,200/s. With stolen time it kept 20,000/s, and answered 23,900, 23,900 and 15,000/s of 60,000.
+I did not trace the last run. The stolen shares are drawn anew in each run, up to half of a core. All five were audited, had no demotion, and peaked at 248 to 254 MiB.
+
+`sim load --nodes 600 --rate 150000 --cost-scale 0.7` answered 41,700/s before these changes and 49,500/s after them and the other speed work, with 4.1 million signatures instead of 15.6. Before, 35,000/s had a p99 of 734 ms.
 
 ## What went wrong, and what I left
 
