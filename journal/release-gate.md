@@ -15,7 +15,7 @@ A validator's CPU time in one second was 43 to 213 ms at 3,000 transfers/s. Each
 | The site, the archive role, the position in the relay | 5 to 10% of CPU; a factor of 10 in bytes sent | Each validator runs both releases (a crossover) |
 | The proposer's role, which may follow the build | About 40% | A factor in a multiplicative fit, estimated within processes |
 | The conformance checks | 100 ms on one validator, every 2 s | They pause while a period is measured |
-| The process's age | Not measured | Every validator restarts before each period, the halves in turn |
+| The process's age | Not measured | Every validator restarts before each period, the halves in step |
 | The rest, for each process | About 2% | Student's interval over validators |
 
 The seconds of one process are not independent, so they are not observations. One validator in one round is.
@@ -57,7 +57,7 @@ runs much code briefly, so its functions' order matters to the instruction cache
 
 With one round, an interval of ±2.5 points passes a rebuild only about 97 times in 100. A fixed second round would double every run. So rounds
 repeat while the result is inconclusive, and each interval has a third of the error rate. A first step that upgraded one validator with all of a
-rollout's checks took 7 to 19 s, and was dropped. Restarts still take over half of a round.
+rollout's checks took 7 to 19 s, and was dropped.
 
 An earlier run was discarded: the wrapper that counts written bytes was not comparable, and Pebble's comparison of file systems made the archive nodes panic.
 
@@ -87,5 +87,26 @@ the opposite one, but two rebuilds in that time ended with exit status 3, so it 
 
 The slowed restarts left those two no time for a third or a second round. One CPU interval of the slower candidate excluded 10%.
 
-**Above the signature budget** (12 validators, a budget of 500/s, on the loaded Xeon): rebuilds -1.0 ± 2.8 and -0.5 ± 5.2, which pass, and the
+**The EPYC again, on a later commit, while its cores waited for the hypervisor for 17 to 31% of the time.** This series missed the goal: one rebuild and two slower candidates
+ended with exit status 3. No verdict was the opposite one.
+
+| Candidate | Estimates | Half-widths |
+| --- | --- | --- |
+| Rebuild, CPU | -2.3 -2.1 -2.2 -2.1 +0.2 +1.2 +1.2 **+1.5** -1.4 -1.3 | 2.8 to 5.7 |
+| 10% more CPU | 11.7 10.1 12.0 10.3 **7.5** 9.6 10.4 9.3 **7.7** 10.0 | 2.9 to 5.8 |
+| Leak, bytes | 63 67 63 68 68 66 71 73 63 65 | 9 to 18 |
+
+A round took about 80 s there, of which 24 were warm-up and measurement, so the timeout allowed no second round, or no third. The halves had restarted in turn. They now
+restart a batch each at the same time, which takes a fifth of the validators down and halves that cost.
+
+**The EPYC after that change.** All 30 verdicts were right, each after one round, in 43 to 50 s. The hypervisor took under 1% this time, so the series does not show what
+the change gains on a slow machine.
+
+| Candidate | Estimates | Half-widths |
+| --- | --- | --- |
+| Rebuild, CPU | -1.6 -0.7 -0.6 -0.1 +0.4 +0.1 -0.3 0.0 -1.0 +0.1 | 1.4 to 2.9 |
+| 10% more CPU | 9.9 9.6 9.1 8.7 9.7 10.4 9.6 10.0 10.5 9.8 | 1.2 to 2.7 |
+| Leak, bytes | 62 67 62 67 63 67 66 60 67 68 | 4 to 12 |
+
+**Above the signature budget** (12 validators, a budget of 500/s, on the loaded Xeon, before that change): rebuilds -1.0 ± 2.8 and -0.5 ± 5.2, which pass, and the
 slower candidate +8.5 ± 2.1 and +9.1 ± 2.8, which fail. No run had more than 12 validators.
