@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/protocol/peers"
 )
 
@@ -55,10 +56,14 @@ func TestForgedTransferDemotesNoCorrectProposer(t *testing.T) {
 }
 
 func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
+	seeds := []uint64{32, 76, 77} // Few seeds demote a correct proposer without NoteRefutedNotice. These did.
 	for index := range cmp.Or(*storySeedCount, 8) {
-		t.Run(fmt.Sprint("seed=", index+1), func(t *testing.T) {
+		seeds = collections.AppendAllUnique(seeds, []uint64{index + 1})
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c, err := newCluster(newReferenceConfig(index+1, 15))
+			c, err := newCluster(newReferenceConfig(seed, 15))
 			require.NoError(t, err)
 			c.startLoad(100, time.Second)
 			require.NoError(t, c.findFalseDemotion(t, 3, 100))

@@ -202,7 +202,12 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		}
 		for _, withheld := range listed.Detail.WithheldRanges {
 			// The lost block was their proof.
-			if lost.Contains(withheld.Last+1) && !run("adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last)) {
+			if !lost.Contains(withheld.Last + 1) {
+				continue
+			}
+			// Only the refusal that advises it gives blocks up. Any other failure leaves them expected.
+			adoption := w.startCommand(operator, "adopt-history", listed.Name, fmt.Sprint(withheld.First, "-", withheld.Last), "--timeout=90s")
+			if !adoption.wait() && strings.Contains(adoption.stdout.String()+adoption.stderr.String(), "snownet discard --force") {
 				lost = w.recordUnprovableHeights(withheld)
 			}
 		}
