@@ -50,6 +50,7 @@ A version-1 header does not commit to its outcomes, so those blocks are not tier
 
 | Question | Choice | Reason |
 | --- | --- | --- |
+| May one store alone hold a block? | Only with `--durable-store` | A node cannot tell a replicated service from a directory on one disk, so by default it needs two copies |
 | When is an object read back? | When its segment is dropped, not after the upload | On an idle chain days lie between the two |
 | Where is the list of uploads? | Nowhere: the stores' listings and the stubs | Another archive node or a backup writes there too. The key has the last block's ID, so a listing is checked by ancestry without a read |
 | Where are objects cut? | After 16 MiB, at each multiple of 4,096 heights, and at any listed object | Archives that start at different heights write the same keys. Cuts chosen by a hash of the block's ID would have no bound on the size |

@@ -76,8 +76,11 @@ type Config struct {
 	RetentionBytes int64 `json:"retention_bytes,omitempty"`
 	// HistoryStores are the file:// or s3:// URLs to which the node tiers its history while it is an archive. It drops a
 	// segment only once two of them hold it, or one with DurableStore. The default is those that its data directory records.
+	// A new node has none, since only the operator can provide one. Name some once the chain would outgrow the disk.
 	HistoryStores []string `json:"history_stores,omitempty"`
-	DurableStore  bool     `json:"durable_store,omitempty"`
+	// DurableStore saves the second store. It is off because the loss of that one store would lose history. Turn it on for a
+	// service that keeps several copies itself. See journal/history-tiering.md.
+	DurableStore bool `json:"durable_store,omitempty"`
 	// BackfillMiBPerSecond throttles an archive node's download of older history. Other nodes use an
 	// eighth of it. 0 means the default.
 	BackfillMiBPerSecond float64 `json:"backfill_mib_per_second,omitempty"`

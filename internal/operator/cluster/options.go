@@ -69,6 +69,7 @@ type UpOptions struct {
 	// HostAddresses lists the agents. Those that an existing network lacks are added to it.
 	HostAddresses []string
 	// UsesAPITLS makes the client API require TLS and a token. It belongs to the credentials, and a stopped network may change it.
+	// It is off so that existing clients keep working. Turn it on if strangers can reach the API's ports. See journal/access.md.
 	UsesAPITLS *bool
 	// Origin, if set, replaces the fields that describe a genesis: the network continues a backup.
 	Origin *spec.Origin

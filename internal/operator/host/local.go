@@ -52,7 +52,9 @@ type Options struct {
 	CredentialFile string
 	// CredentialUpdateFile is where an agent stores rotations and revocations.
 	CredentialUpdateFile string
-	// ReleaseKey, unless nil, lets WriteFile store the releases that its private half has signed.
+	// ReleaseKey, unless nil, lets WriteFile store the releases that its private half has signed, so that an upgrade needs no
+	// shell on the host. It is off because that key's holder can then run any program here. Set it where CI delivers the releases.
+	// See journal/access.md.
 	ReleaseKey ed25519.PublicKey
 	Site       string
 	LoadOnly   bool

@@ -75,7 +75,8 @@ type Hardware struct {
 	ValidatorsPerMachine int
 	// CostScale multiplies every cost. It is 1 for the reference machines, and 0 for infinitely fast ones.
 	CostScale float64
-	// HasHypervisor preempts each machine for a share of its time, which is uneven and changes.
+	// HasHypervisor preempts each machine for a share of its time, which is uneven and changes. That reproduces the stragglers of
+	// rented machines. The fault families leave it off, since P3 assumes CPU to spare; turn it on to predict such a fleet. See journal/simulator-cost-model.md.
 	HasHypervisor bool
 	// ReceiveInterval is the least time between two reads of a validator's socket.
 	ReceiveInterval time.Duration

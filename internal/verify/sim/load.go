@@ -17,6 +17,7 @@ type LoadOptions struct {
 	// Rate is in transfers a second, and Loss is the share of packets that are lost.
 	Rate, Loss float64
 	// SpreadsClients sends each transfer to a random node. Otherwise each site has one client.Pool, whose transfers share a pair of nodes.
+	// It is off because the SDK does the latter. Turn it on to model many small clients, which cost more queries. See journal/early-and-staggered-rounds.md.
 	SpreadsClients bool
 	// The load runs for WarmUp, and is then measured for Duration. Answers get DrainTimeout more.
 	WarmUp, Duration, DrainTimeout time.Duration
