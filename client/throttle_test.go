@@ -40,7 +40,7 @@ func TestThrottleOfAStallEndsWithTheStall(t *testing.T) {
 }
 
 // Each run of consecutive nonces that is answered before an earlier one is a gap in the ledger.
-func TestLastingOverloadKeepsAnAccountInOrder(t *testing.T) {
+func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
 	const capacity = 1000
 	s := newScript(t, 5, 0)
 	for _, peer := range s.peers {
@@ -58,6 +58,7 @@ func TestLastingOverloadKeepsAnAccountInOrder(t *testing.T) {
 	s.advance(20 * time.Second)
 	require.Greater(t, len(s.records)-s.stats.Outstanding, 18*capacity)
 	require.Less(t, countGaps(), 50)
+	require.Less(t, s.countDuplicates(), capacity/5)
 }
 
 func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
