@@ -55,9 +55,10 @@ func decodeLogEnds(data []byte) (slots [logEndSlotCount]logEnd) {
 }
 
 // findNewestLogEnd returns the newest logEnd of the key id in the file's contents, or the zero logEnd, and the other slot.
+// If id is 0, as after an adoption, any key matches: the accepted blocks of the last page outlive their key.
 func findNewestLogEnd(data []byte, id chain.ValidatorID) (newest logEnd, nextSlot int) {
 	for slot, stored := range decodeLogEnds(data) {
-		if stored.id == id && newest.end.IsBefore(stored.end) {
+		if (stored.id == id || id == 0) && newest.end.IsBefore(stored.end) {
 			newest, nextSlot = stored, (slot+1)%logEndSlotCount
 		}
 	}
@@ -145,11 +146,13 @@ func (l *Log) checkLogEnd(id chain.ValidatorID, segments []logSegment) error {
 	slots, err := storage.ReadRedundantFile(l.files, filepath.Join(l.directory, logEndFileName), flagUnverified)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	} else if id == 0 {
-		return nil
 	}
 	stored, nextSlot := findNewestLogEnd(slots, id)
-	l.syncedEndAtOpen, l.nextEndSlot = stored.end, nextSlot
+	if l.nextEndSlot = nextSlot; id != 0 {
+		l.syncedEndAtOpen = stored.end
+	} else if len(stored.tail) == 0 {
+		return nil
+	}
 	nextCommit := stored.end // The position of the first commit that stored does not cover.
 	// After a crash in rotateSegment, the log ends in the segment before the last.
 	for index := max(len(segments)-2, 0); index < len(segments); index++ {

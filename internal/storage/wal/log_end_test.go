@@ -68,6 +68,20 @@ func TestDamagedLastPageIsRepairedFromTheLogEnd(t *testing.T) {
 	require.EqualValues(t, disk.height, height)
 }
 
+func TestDamagedLastPageIsRepairedAfterTheKeyWasDeleted(t *testing.T) {
+	disk := newMarkedDisk(t)
+	disk.zeroLastPages(disk.loseUnsyncedData(true), 1)
+	require.NoError(t, os.Remove(disk.getPath("data/log/identity")))
+	for range 2 { // The first read precedes the repair.
+		height, _, err := store.ReadHead(disk.getPath("data"))
+		require.NoError(t, err)
+		require.EqualValues(t, disk.height, height)
+		dataStore, _ := disk.open()
+		require.NotEqual(t, disk.id, dataStore.GetIdentity())
+		disk.crashStore(dataStore)
+	}
+}
+
 func TestDamageBeyondTheLastPageCostsTheKey(t *testing.T) {
 	disk := newMarkedDisk(t)
 	disk.zeroLastPages(disk.loseUnsyncedData(true), 2)
