@@ -71,32 +71,32 @@ Four of the first 24 were passed over: draw 3 changed only tests, and draws 2, 4
 Each bug then ran on the seeds that had reached it, at most 80 in the first trial and 30 in the second, until a failure that its record tied to the bug. Seventeen of the plants fail their bug's own regression test;
 draws 6 and 24 name no such test any more, and that of draw 20, an end-to-end test, was not run.
 
-**The test as it was found 2 of 20, against a goal of 16. After its extension it found 8.** The second score is biased, because the author of the extension knew the bugs.
+**The test as it was found 2 of 20, against a goal of 16. After its extension it found 9.** The second score is biased, because the author of the extension knew the bugs.
 
 | Draw | Bug | Plant | First trial: seeds that reach it, result | Second trial |
 | --- | --- | --- | --- | --- |
 | 1 | [stale-version-1-height](bugs/bug-stale-version-1-height.md) | A quarantine keeps the height | 0 | 0 |
 | 5 | [restored-leaver-is-ignored](bugs/bug-restored-leaver-is-ignored.md) | Only active nodes are created again | 0 | 5, missed |
-| 6 | [unreadable-data-counted-as-lost](bugs/bug-unreadable-data-counted-as-lost.md) | An unreadable directory counts as empty | 51, missed | 87, missed |
-| 7 | [genesis-start-beside-silent-drained-node](bugs/bug-genesis-start-beside-silent-drained-node.md) | Silence counts as no files | 2, missed | 3, missed |
+| 6 | [unreadable-data-counted-as-lost](bugs/bug-unreadable-data-counted-as-lost.md) | An unreadable directory counts as empty | 51, missed | 88, missed |
+| 7 | [genesis-start-beside-silent-drained-node](bugs/bug-genesis-start-beside-silent-drained-node.md) | Silence counts as no files | 2, missed | 4, missed |
 | 8 | [unlisted-nodes](bugs/bug-unlisted-nodes.md) | Hosts are asked only about listed names | 227, **found** | 210, **found** |
-| 9 | [salvage-amplification](bugs/bug-salvage-amplification.md) | Each run's index is sized for the file | 11, missed | 15, missed |
+| 9 | [salvage-amplification](bugs/bug-salvage-amplification.md) | Each run's index is sized for the file | 11, missed | 12, missed |
 | 11 | [pruned-before-restore-from-quarantine](bugs/bug-pruned-before-restore-from-quarantine.md) | A forked segment is quarantined whole | 0 | 0 |
 | 12 | [read-from-dropped-epoch](bugs/bug-read-from-dropped-epoch.md) | A reader keeps nodes of earlier epochs | 0 | 2, missed |
 | 13 | [drained-copy-skipped](bugs/bug-drained-copy-skipped.md) | Its first two causes | 0 | 1, **found** |
 | 14 | [recover-in-history-gap](bugs/bug-recover-in-history-gap.md) | Blocks above a gap are ignored | 231, missed | 251, missed |
-| 15 | [delete-user-files](bugs/bug-delete-user-files.md) | Directories are removed whole | 599, **found** | 597, **found** |
-| 16 | [dropped-blocks-served](bugs/bug-dropped-blocks-served.md) | Only the head is compared | 171, missed | 144, missed |
-| 17 | [withdrawn-rule-version](bugs/bug-withdrawn-rule-version.md) | Nodes keep the request | 5, missed | 10, **found** |
+| 15 | [delete-user-files](bugs/bug-delete-user-files.md) | Directories are removed whole | 599, **found** | 600, **found** |
+| 16 | [dropped-blocks-served](bugs/bug-dropped-blocks-served.md) | Only the head is compared | 171, missed | 146, missed |
+| 17 | [withdrawn-rule-version](bugs/bug-withdrawn-rule-version.md) | Nodes keep the request | 5, missed | 9, **found** |
 | 18 | [copy-deletes-linked-genesis](bugs/bug-copy-deletes-linked-genesis.md) | The link is followed, and names the owner | 0 | 16, **found** |
 | 19 | [copy-joins-original](bugs/bug-copy-joins-original.md) | Only a node's own port is checked | 7, missed | 14, **found** |
-| 20 | [recover-beside-unlisted-quorum](bugs/bug-recover-beside-unlisted-quorum.md) | None of the four sources is used | 301, missed | 316, **found** |
+| 20 | [recover-beside-unlisted-quorum](bugs/bug-recover-beside-unlisted-quorum.md) | None of the four sources is used | 301, missed | 319, **found** |
 | 21 | [export-full-page](bugs/bug-export-full-page.md) | One page too many | 0 | 0 |
-| 22 | [audit-passes-dropped-blocks](bugs/bug-audit-passes-dropped-blocks.md) | The audit ignores the count | 0 | 27, **found** |
-| 23 | [joint-drain-waits](bugs/bug-joint-drain-waits.md) | No drain in stages | 0 | 0 |
+| 22 | [audit-passes-dropped-blocks](bugs/bug-audit-passes-dropped-blocks.md) | The audit ignores the count | 0 | 29, **found** |
+| 23 | [joint-drain-waits](bugs/bug-joint-drain-waits.md) | No drain in stages | 0 | 11, **found** |
 | 24 | [dropped-blocks-counted-again](bugs/bug-dropped-blocks-counted-again.md) | The earlier answer counts again | 0 | 0 |
 
-Draw 16 failed once in each trial for another cause, and those failures do not count.
+An earlier version of the extension found 8; draw 23 needed a drain of exactly the holders of one block. Three runs with draws 9 and 16 failed for other causes, which ended the second trial of draw 9 after 7 seeds. They do not count.
 
 **Why it missed.** In the first trial, half of the bugs were never reached. The journal's bugs need a particular state, such as a drained disk that is the last copy, or dropped blocks on a disk that returns,
 and independent draws almost never build one. Draws 1, 9 and 21 need an old format, a 32 MiB segment or 50,000 accounts, which the test does not have at all.
@@ -105,11 +105,12 @@ and independent draws almost never build one. Draws 1, 9 and 21 need an old form
 the loss of all nodes but a drained one, the loss of the managed disks beside hand-started validators, deletions of an unavailable disk, and drains without an archive node. It checks that a drain leaves each block on another disk,
 that no node serves a block which its epoch has dropped, and that an audit fails P1 after a recovery has dropped its directory's answer, and not on a correct chain.
 
-More seeds would raise the score a little: with `-actions lose-all-but-leaver`, draw 5 failed 2 of 9 seeds.
+More seeds would raise the score a little: with `-actions lose-all-but-leaver`, draw 5 failed 2 of 9 seeds. Draw 7 was masked by another check, since the drained node was in the genesis roster.
 
 ## Later failures
 
-New seeds found two more bugs, [a loss](bugs/bug-agent-restart-during-recover.md) and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-beside-unmanaged.md). These failures were the test's own:
+About 4,000 further runs found three more bugs: [a loss in a recovery](bugs/bug-agent-restart-during-recover.md), [one in an adoption](bugs/bug-adoption-loses-last-page.md),
+and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-beside-unmanaged.md). These failures were the test's own:
 
 | The test assumed | Now |
 | --- | --- |
@@ -120,6 +121,8 @@ New seeds found two more bugs, [a loss](bugs/bug-agent-restart-during-recover.md
 | The quarantine holds no copy after a forced resync | It counts, and the archive nodes must serve those blocks again |
 | A drained node's log is a copy | Only its history is |
 | A recovery reads a disk whose agent is down from its start | That disk counts as lost, as documented |
+| A `churn` that succeeds leaves no node half created | If an agent has crashed and a join was abandoned, an `add` finishes it |
+| No recovery needs `--keep` | It does after a disk has returned with dropped blocks |
 | Comparing the dropped blocks takes under 1 s | Only the stream has that timeout |
 
 Two of the earlier corrections were too lenient. The first counted a whole span as lost after any failure of `adopt-history`; now only its withheld blocks count, and only if no disk has the ID list.

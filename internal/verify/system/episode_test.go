@@ -37,8 +37,6 @@ type episodeState struct {
 	hasCrashedAgent bool
 	// hasRecovery is set once a recovery has begun, which the remedies may have to finish.
 	hasRecovery bool
-	// hasRivalBranch is set if a disk may hold blocks that an earlier recovery of this episode has dropped.
-	hasRivalBranch bool
 	// recoveryCount is the number of 'recover' commands that have started.
 	recoveryCount int
 	// survivingHeight must be below the start of the next epoch.

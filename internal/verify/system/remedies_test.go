@@ -300,7 +300,7 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	if started.wait() {
 		return
 	}
-	if branches := branchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(branches) > 0 && w.getEpisode().hasRivalBranch {
+	if branches := branchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(branches) > 0 && w.hasRivalBranch.Load() {
 		newest := slices.MaxFunc(branches, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a[2]), len(b[2])), cmp.Compare(a[2], b[2])) })
 		w.startCommand(operator, w.formatRecovery(append(flags, "--keep", newest[1])...)...).wait()
 	} else if round > 1 {

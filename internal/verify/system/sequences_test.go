@@ -117,7 +117,8 @@ func (w *world) dropBlocks(random *rand.Rand) {
 		w.damageFile(random, survivor, "history")
 	}
 	reveal := w.hideDisk(random, hidden, others...)
-	w.changeEpisode(func(e *episodeState) { e.hasRecovery, e.hasRivalBranch = true, true })
+	w.hasRivalBranch.Store(true)
+	w.changeEpisode(func(e *episodeState) { e.hasRecovery = true })
 	w.recordSurvivingHeight()
 	w.operate(random, operation{arguments: w.formatRecovery("--timeout=2m"), operator: operator})
 	w.sleep(drawFaultDuration(random))
@@ -147,7 +148,8 @@ func (w *world) loseAllButLeaver(random *rand.Rand) {
 		w.waitForAgents([]*computer{leaver.machine})
 		w.sleep(time.Second)
 	} else if kind == 1 { // It counts as lost if another disk has a block, but the chain must not start from the genesis.
-		w.changeEpisode(func(e *episodeState) { e.survivingHeight, e.minSurvivingHeight, e.hasRivalBranch = 1, 1, true })
+		w.changeEpisode(func(e *episodeState) { e.survivingHeight, e.minSurvivingHeight = 1, 1 })
+		w.hasRivalBranch.Store(true)
 		defer w.hideDisk(random, leaver, others...)()
 	}
 	w.operate(random, operation{arguments: w.formatRecovery("--force", "--timeout=1m")})

@@ -97,8 +97,10 @@ type world struct {
 	tickCount *atomic.Uint64
 	// faultyRolloutCount is at most 1 until the remedies, so that the faulty nodes are a minority.
 	faultyRolloutCount atomic.Int32
-	workers            sync.WaitGroup
-	links              *linkTable
+	// hasRivalBranch is set once a disk may hold dropped blocks. A drained node keeps them beyond the episode.
+	hasRivalBranch atomic.Bool
+	workers        sync.WaitGroup
+	links          *linkTable
 	// local has the address 127.0.0.1. It holds a one-machine network, and the restored copies of any.
 	local, clientMachine *computer
 	operators            []*computer
