@@ -143,3 +143,11 @@ give back much of the gain. At 22 µs, 200,000/s needs four and a half cores, wh
 
 **The Pool's timers.** In a backlog of hundreds of thousands, renewing timers took 40% of the generator's CPU time: `container/heap` read two submissions for each comparison, and neither was in the cache.
 A four-way heap with the keys in its array takes 301, 316 and 316 ns a renewal at 300,000, against 1,081, 1,134 and 1,148 (`BenchmarkExpireTimer`, alternately).
+
+## One replay at 150,000/s and 200,000/s
+
+On an idle Zen 3 machine, with 6 validators, one `replay` at 150,000/s sent 67,000 to 127,000/s, and p99 was 12,894, 1,546 and 1,595 ms.
+With 512 transfers per pair of nodes and one lock acquisition per batch, three audited runs of 6 s gave p50/p99 of 525/885, 203/469 and 620/996 ms.
+Their send lag had a p99 of 41 to 129 ms.
+
+200,000/s on 9 validators was missed: 145,000 to 163,000/s, with a p99 of 1.5 to 3.8 s and a send lag of 199 to 1,412 ms at p99. Those runs were not audited.

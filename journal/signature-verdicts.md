@@ -107,3 +107,14 @@ Every validator still verifies the transfers that a proposer takes one by one fr
 - **A result that is a pure function of the block and a stored secret,** which would need no sync. A peer's hint, or a changed rate, would still flip it.
 - **Never both backing and reporting costs liveness.** In 1 of 300 seeds, two faulty machines had backed a forgery and five disks were lost, so every remaining validator had to report it. The chain stalled until those restarted on another build. The docs state that, and the family now does so whenever it may lose disks.
 - **I expected the verdicts' hash to matter.** It is a tenth of the target. The small batches of entry validators and verifiers cost nine times as much in a network of 24.
+
+## Forgeries at 30,000/s on real processes
+
+Each row is one run on three cores. No run accepted a forgery: the victim's balance did not change.
+
+| Lenient validators | p50/p99/max in ms | Audit |
+| --- | --- | --- |
+| 5 of 13, always | 227/780/2,414 | P1 and P2 hold |
+| 5 of 13, at random | 1,089/3,826/6,900 | P2 was reported for a forgery in a rejected block, a defect of `audit` that is fixed |
+| 5 of 25, always | 943/2,085/3,473 | P3 missed; the lines of P1 and P2 were not recorded |
+| 5 of 25, at random | 742/1,694/2,344 | P3 missed; the lines of P1 and P2 were not recorded |
