@@ -67,6 +67,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | Findings from reading the code, and from checking each promise from outside |
 | | [system-test](system-test.md) | Nodes, agents, commands and clients in one process, under seeded faults |
 | | [operator-structure](operator-structure.md) | Observe, plan, apply; typed causes; one way to a disk |
+| | [check-of-account-changes](check-of-account-changes.md) | An outside check of account changes, the packages and the quarantine's backfill |
 | | [check-of-the-batched-path](check-of-the-batched-path.md) | An outside check of batches, verdicts, paged snapshots and history stores |
 | | [random-data-loss](random-data-loss.md) | Random backups, recoveries and disk faults, checked against a tree of all blocks |
 | | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |

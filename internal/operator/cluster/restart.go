@@ -225,7 +225,8 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 		statuses, _ := r.network.CollectStatuses(ctx, nil, observe.ReportLimits)
 		return fmt.Errorf("%w. Start the others, or lower --batch%s", err, inventory.DescribeOutliers(statuses))
 	case errors.Is(err, inventory.ErrHistory):
-		return fmt.Errorf("%w. Run 'snownet add --archive' first, while that node runs", err)
+		return fmt.Errorf("%w. Run 'snownet add --archive' first, while that node runs. No peer copies from a diverged node, so give that one "+
+			"--resync --force, which moves its history to quarantine/ and restores the blocks of the network's chain from there", err)
 	}
 	return err
 }
