@@ -70,3 +70,9 @@ The failure of the proposer and all its backups had exceeded 2 s in one of 12 se
 
 After a three-way partition of 15 s at 5,000/s, 150 simulated validators at cost 0.5 answered new transfers within 1.2 s, and the backlog in 3.4, 3.6 and 4.05 s. At cost 0.8, 120 took 1.6 s, and 4.2 to 5.2 s.
 Shortening `CatchUpTime` from 1,750 ms to 300 ms gained at most 500 ms of that, and cost the new transfers 350 to 500 ms, so it stays. The drain is bound by CPU.
+
+## The margin of `MaxTakeoverTime`
+
+With detection delayed by 250 ms, the backup's first block is proposed 680 to 750 ms after the failure. A `MaxTakeoverTime` of 700 ms expired
+just before that block arrived, so holders sent the backlog again. On 60 simulated validators, 4 of 10 seeds exceeded the bound on resends, with up to 1,979.
+With 900 ms none does (857 to 1,166). The cost: a transfer that is lost during a longer gap between blocks is sent again up to 200 ms later.

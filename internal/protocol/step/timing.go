@@ -151,7 +151,7 @@ func DefaultTiming() Timing {
 		EntryInterval: 10 * time.Millisecond, CollectorInterval: 25 * time.Millisecond, VerdictBatchInterval: 50 * time.Millisecond,
 		MinCollectorSearchTime: 300 * time.Millisecond,
 		MaxSealWait:            80 * time.Millisecond, MaxVerifyTime: 600 * time.Millisecond, MaxQueueDelay: 150 * time.Millisecond,
-		BacklogInclusionTimeout: time.Second, MaxTakeoverTime: 700 * time.Millisecond,
+		BacklogInclusionTimeout: time.Second, MaxTakeoverTime: 900 * time.Millisecond,
 	}
 }
 
