@@ -117,8 +117,8 @@ and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-be
 | A client finds nodes that have all moved, or that it has never heard of | It gets the new addresses in those two cases |
 | An image belongs to an address, so after an exchange of addresses a restore cloned a running host | Images follow their disks |
 | `host remove` succeeds on a drained node's damaged files | It may refuse |
-| A damaged label under a running node shows in the same episode | The node is killed, and a drained node's label is repaired if blocks are missing |
-| The quarantine holds no copy after a forced resync | It counts, and the archive nodes must serve those blocks again |
+| A damaged label under a running node shows in the same episode | Each episode counts it as a fault until an adoption, which also applies to a drained node if blocks are missing |
+| The quarantine holds no copy after a forced resync | It counts, and an archive node must serve those blocks again. On another node, that forced command may remove a last copy |
 | A drained node's log is a copy | Only its history is |
 | A recovery reads a disk whose agent is down from its start | That disk counts as lost, as documented |
 | A `churn` that succeeds leaves no node half created | If an agent has crashed and a join was abandoned, an `add` finishes it |
@@ -128,5 +128,5 @@ and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-be
 Two of the earlier corrections were too lenient. The first counted a whole span as lost after any failure of `adopt-history`; now only its withheld blocks count, and only if no disk has the ID list.
 The second deleted superseded data before every forced recovery; now a refusal must name it.
 
-Two weaknesses remain. A drained node's last block can be in its log alone, from which `up` does not copy it if every other copy is lost. And a clone of a running node takes over its address at each start,
+Two [known issues](../README.md#known-issues) remain, which the random episodes leave out. A drained node's last block can be in its log alone, from which `up` does not copy it if every other copy is lost. And a clone of a running node takes over its address at each start,
 which cut the original off for over 2 s after the clone had exited.

@@ -186,8 +186,8 @@ func (w *world) damageFile(random *rand.Rand, directory nodeDirectory, part stri
 	}
 	var path string
 	defer func() {
-		if filepath.Base(path) == storage.LabelFileName { // Only a start reads it, and this episode has the remedy.
-			w.killNodesBelow(directory.path)
+		if filepath.Base(path) == storage.LabelFileName { // Only a start reads it, perhaps in a later episode.
+			w.runLocked(func() { w.blocks.damagedLabels[directory.name] = true })
 		}
 	}()
 	w.destroyData(directory.machine, func() error {

@@ -44,6 +44,8 @@ type blockCustody struct {
 	endangered []*endangeredHeights
 	// damaged has the heights that a data directory has lost, perhaps without its node noticing, by its path.
 	damaged map[string]heights
+	// damagedLabels has the names of the nodes with a damaged label that no remedy has replaced.
+	damagedLabels map[string]bool
 }
 
 // endangeredHeights have lost a copy through a fault or a forced command. They count as lost if they are missing before until.

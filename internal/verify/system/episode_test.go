@@ -112,6 +112,7 @@ func (w *world) resetEpisode(actionCount int) {
 	}
 	w.runLocked(func() {
 		w.episode, w.blocks.endangered = episodeState{actionCount: actionCount, disturbanceCounts: map[*machine.Machine]int{}}, nil
+		w.episode.hasDiskFault, w.episode.needsOperator = len(w.blocks.damagedLabels) > 0, len(w.blocks.damagedLabels) > 0
 		for _, target := range w.computers {
 			target.isDiskReplaced.Store(false)
 		}

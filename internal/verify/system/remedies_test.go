@@ -183,7 +183,12 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		w.recoverChain(operator, status, round)
 		return false
 	}
-	runOnNames(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged }), "restart", "--resync", "--force")
+	diverged := status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged })
+	for _, directory := range filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive && slices.Contains(diverged, other.name) }) {
+		// The forced command may remove a last copy. Only an archive node must restore its blocks from the quarantine.
+		directory.machine.ReadDisk(func() { w.endangerHeights(readHeldHeights(directory.getDataPath()))() })
+	}
+	runOnNames(diverged, "restart", "--resync", "--force")
 	var unfinished []func()
 	w.changeEpisode(func(e *episodeState) {
 		unfinished, e.unfinishedCommands, e.endExemptions = slices.Concat(e.endExemptions, e.unfinishedCommands), nil, nil
@@ -264,6 +269,7 @@ func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) 
 			}
 		}
 		w.changeEpisode(func(e *episodeState) { e.hasRecovery = true }) // The adoption replaces a key.
+		w.runLocked(func() { delete(w.blocks.damagedLabels, listed.Name) })
 		run("up", "--adopt", listed.Name, "--timeout=10s")
 	}
 }

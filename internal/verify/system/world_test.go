@@ -133,7 +133,7 @@ func newWorld(t *testing.T, seed uint64, directory string, tickCount *atomic.Uin
 	require.NoError(t, err)
 	w := &world{record: record{file, time.Now()}, t: t, directory: directory, random: rand.New(rand.NewPCG(seed, 0)), tickCount: tickCount, goodRelease: defaultRelease}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
-	w.blocks.damaged = map[string]heights{}
+	w.blocks.damaged, w.blocks.damagedLabels = map[string]heights{}, map[string]bool{}
 	w.layout = drawLayout(w.random)
 	w.links = newLinkTable(virtual.NewNetwork(w.linkDelay), w.linkDelay)
 	w.writeLine("test", "seed %d: %+v", seed, w.layout)
