@@ -24,6 +24,8 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [rolling-restarts](rolling-restarts.md), [remaining-stalls](remaining-stalls.md) | Restarts that pass stragglers; the stalls that stay, and why |
 | | [relay-by-machine](relay-by-machine.md) | Chunks, machine IDs, load and the trace of hops |
 | | [signature-verdicts](signature-verdicts.md) | Dividing the signatures, against carrying coordinates |
+| Large networks | [full-network-runs](full-network-runs.md), [large-network-costs](large-network-costs.md), [busy-nodes](busy-nodes.md), [takeover-at-the-peak](takeover-at-the-peak.md), [sudden-load](sudden-load.md), [ordinary-mtu](ordinary-mtu.md), [verification-switch](verification-switch.md), [large-history-runs](large-history-runs.md) | Slow machines, the costs that grow with the roster, and the long runs |
+| Teams | [access](access.md), [opening-accounts](opening-accounts.md), [python-and-typescript-packages](python-and-typescript-packages.md), [pool-rules](pool-rules.md), [release-gate](release-gate.md), [divergence-trace](divergence-trace.md) | Roles, keys, SDKs and the comparison of releases |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
 | | [provable-ancestry](provable-ancestry.md) | Which stored blocks a node may serve |
 | | [recovery-branches](recovery-branches.md), [epoch-numbers](epoch-numbers.md) | Which chain a recovery continues |

@@ -96,3 +96,16 @@ the batches before it needs them.
 
 **Question.** The takeover, the handover, the window and the relay have changed since the third round, and a real power loss, a real cut and real stolen time exist only on real machines. At 30,000/s, do the
 faults of P3 now stay within 2 s? Does the network keep its goodput at three times its capacity, and a rolling upgrade keep P3? 150 machines are the fewest that sample.
+
+New machines, of which at least some lacked AVX-512, ran `9ce15264`. Each row is one run at 30,000/s unless it says otherwise. **None was audited,** since the machines were lost before the audit, the overload and the rolling upgrade. No replay saw a wrong answer.
+
+| Run | Latency |
+| --- | --- |
+| 20 s, as the first load | 287/544/858 |
+| The proposer's machine paused for 5 s | 292/**1,277**/**2,175** |
+| A fifth of the machines paused for 5 s | 311/892/1,627 |
+| A fifth with 200 ms of delay and 5% loss | 348/**1,668**/**2,879** |
+| `--recheck 0.2` | 305/568/825 |
+| 50,000/s from idle for 15 s | 420/800/1,275 |
+| A tenth of the machines lose power, and start again after 4 s | 339/745/1,350 |
+| One site's validators cut off for 8 s | 337/1,562/2,937 |
