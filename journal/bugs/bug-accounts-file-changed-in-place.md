@@ -24,4 +24,4 @@ The nodes of a machine no longer share that memory. It is 40 bytes an account fo
 
 `TestLoadedAccountsIgnoreChangesToTheirFile`.
 
-The nodes now [share a sealed copy](../shared-keys.md), which is as immune and has no such cost.
+The nodes now share a sealed copy (journal/shared-keys.md), which is as immune and has no such cost.
