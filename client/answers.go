@@ -93,7 +93,8 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		if isLatestSend && result.IsFinal() && !result.AlreadyKnown && result.WinnerID == "" {
 			p.recordDecision(s, event.Index, sent, now)
 		}
-		if entry.countUnrefusedSends() > 1 {
+		// A loser's earlier send has no effect, but it can make the transfer known.
+		if entry.countUnrefusedSends() > 1 || result.WinnerID != "" && entry.attempts > 1 {
 			answer.AlreadyKnown = result.WinnerID == "" && entry.priorPosition.includes(chainPosition{s.genesisHash, event.Epoch, result.Height})
 		}
 		return answer, entry.callback

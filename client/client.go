@@ -259,6 +259,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 	request.URL.RawQuery = query.Encode()
 	if path == streamPath {
 		request.Header.Set("Content-Type", "application/x-ndjson")
+		if _, isEndless := body.(*stream); isEndless {
+			request.Header.Set("Expect", "100-continue") // See detectBuffering.
+		}
 	} else if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}

@@ -115,8 +115,8 @@ func (p *Pool) runNode(target *node) {
 			delay = minReconnectDelay / 2
 			continue
 		}
-		s, openedAt := p.newStream(target.ctx, target), time.Now()
-		err := s.run()
+		openedAt := time.Now()
+		s, err := p.runStream(target)
 		if s.health != "" && time.Since(openedAt) > maxReconnectDelay {
 			delay = minReconnectDelay
 		}
@@ -267,7 +267,7 @@ func (p *Pool) redialLoadBalancers() {
 			continue
 		}
 		// The endpoint's first stream reports its errors.
-		p.workers.Go(func() { _ = p.newStream(target.ctx, target).run() })
+		p.workers.Go(func() { _, _ = p.runStream(target) })
 	}
 }
 

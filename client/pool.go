@@ -90,7 +90,8 @@ type PoolStats struct {
 	Throttled uint64
 }
 
-// Pool submits transfers to a changing set of nodes, over one full-duplex stream for each.
+// Pool submits transfers to a changing set of nodes, over one full-duplex stream for each. Behind a proxy that
+// buffers request bodies, it sends a series of finite requests instead.
 //
 // A transfer without an answer after its timeout is sent through another node, and the first final
 // answer counts. The timeout is twice the recent median latency, and doubles from the second resend on.

@@ -26,7 +26,7 @@ const connectTimeout = 3 * time.Second
 
 var errConnectTimeout = fmt.Errorf("no heartbeat within %s of connecting", connectTimeout)
 
-// stream is one POST /v1/transfers/stream, and the io.Reader of its request body.
+// stream is one POST /v1/transfers/stream, and the io.Reader of its request body. Behind a proxy it may be a segmentedStream.
 type stream struct {
 	pool        *Pool
 	node        *node
@@ -39,7 +39,7 @@ type stream struct {
 	// hasResponse says that the response's header has arrived.
 	hasResponse atomic.Bool
 
-	// request and position, that of the last answer, belong to the goroutine that calls run.
+	// request and position, that of the last answer, belong to the eventHandler of run.
 	request  trackedRequest
 	position Position
 	// ended is the reused memory of receiveEvents.
@@ -78,8 +78,11 @@ func (p *Pool) newStream(ctx context.Context, target *node) *stream {
 
 func (s *stream) isHealthy() bool { return !s.isSilent && IsServing(s.health) }
 
-// run opens the stream and handles its lines. It returns the error that ended the stream.
-func (s *stream) run() (err error) {
+// eventHandler takes consecutive lines of a response, at least one. Its error ends the stream.
+type eventHandler func(events []StreamEvent) error
+
+// run opens the stream with exchange, and handles its lines. It returns the error that ended the stream.
+func (s *stream) run(exchange func(query url.Values, handle eventHandler) error) (err error) {
 	p := s.pool
 	defer func() {
 		s.cancel(err)
@@ -93,9 +96,29 @@ func (s *stream) run() (err error) {
 	connectTimer := time.AfterFunc(connectTimeout, func() { s.cancel(errConnectTimeout) })
 	defer connectTimer.Stop()
 	// The Pool's own probes show often enough that an idle node is alive.
-	nodeClient, query := p.newClient(s.node.URL), url.Values{"idle_heartbeat": {"60s"}}
-	s.request = nodeClient.beginRequest(http.MethodPost, query)
-	response, err := nodeClient.sendRequest(s.ctx, http.MethodPost, streamPath, query, s)
+	query, isFirst := url.Values{"idle_heartbeat": {"60s"}}, true
+	s.request = p.newClient(s.node.URL).beginRequest(http.MethodPost, query)
+	return exchange(query, func(events []StreamEvent) error {
+		if isFirst {
+			if expected := p.options.GenesisHash; expected != "" && !strings.EqualFold(events[0].GenesisHash, expected) {
+				return fmt.Errorf("the node has the genesis hash %s, expected %s", events[0].GenesisHash, expected)
+			}
+			connectTimer.Stop()
+		}
+		s.receiveEvents(events, isFirst)
+		isFirst = false
+		return nil
+	})
+}
+
+// exchangeDuplex sends all lines in one request.
+func (s *stream) exchangeDuplex(query url.Values, handle eventHandler) error {
+	return s.readResponse(s.detectBuffering(), query, s, handle)
+}
+
+// readResponse posts body, and passes the lines of the response to handle as they arrive. After the last one it returns io.EOF.
+func (s *stream) readResponse(ctx context.Context, query url.Values, body io.Reader, handle eventHandler) error {
+	response, err := s.pool.newClient(s.node.URL).sendRequest(ctx, http.MethodPost, streamPath, query, body)
 	if err != nil {
 		return err
 	}
@@ -104,15 +127,11 @@ func (s *stream) run() (err error) {
 	batches := bufio.NewScanner(response.Body)
 	batches.Split(scanCompleteLines)
 	var events []StreamEvent
-	for isFirst := true; batches.Scan(); isFirst = false {
-		events, err = decodeEvents(events[:0], batches.Bytes())
-		if isFirst && len(events) > 0 {
-			if expected := p.options.GenesisHash; expected != "" && !strings.EqualFold(events[0].GenesisHash, expected) {
-				return fmt.Errorf("the node has the genesis hash %s, expected %s", events[0].GenesisHash, expected)
-			}
-			connectTimer.Stop()
+	for batches.Scan() {
+		if events, err = decodeEvents(events[:0], batches.Bytes()); len(events) > 0 {
+			err = cmp.Or(handle(events), err)
 		}
-		if s.receiveEvents(events, isFirst); err != nil {
+		if err != nil {
 			return err
 		}
 	}

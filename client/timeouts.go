@@ -63,7 +63,7 @@ type timeoutState struct {
 	needsProbes bool
 }
 
-// startTimer halves the timeout of the first resend, so that two sick nodes in a row leave time for a third.
+// startTimer halves the timeout of the first resend, so that two degraded nodes in a row leave time for a third.
 func (p *Pool) startTimer(entry *submission, now time.Duration) {
 	timeout := p.timeout << min(max(entry.timeoutCount-1, 0), maxDoublings)
 	if entry.timeoutCount == 1 {

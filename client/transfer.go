@@ -23,8 +23,10 @@ type Payment struct {
 	Amount    uint64 `json:"amount,string" doc:"Minor units, as a decimal string below 2^64."`
 	Nonce     uint64 `json:"nonce,string" doc:"Single-use number of the paying account, as a decimal string below 2^64."`
 	Reference uint64 `json:"reference,string,omitzero" doc:"Optional signed number that is part of the transfer's identity, as a decimal string below 2^64. 0 means none."`
-	// PublicKey is set only by NewOpening and NewKeyReplacement.
-	PublicKey PublicKey `json:"public_key,omitzero" doc:"Only in an opening or a key replacement: the new Ed25519 key, as 64 hexadecimal digits."`
+	// PublicKey is, in a transfer to an opened account, the key with which that account was opened. Store it with the index, and do
+	// not look it up by the index, which a recovery can give to another owner. A transfer to a genesis account or to From has none:
+	// with To equal to From, the Payment is that of NewKeyReplacement.
+	PublicKey PublicKey `json:"public_key,omitzero" doc:"An Ed25519 key, as 64 hexadecimal digits. In an opening or a key replacement, the new key. In a transfer to an opened account other than from, the key with which that account was opened. Otherwise absent."`
 }
 
 // Transfer is a Payment signed by the key of its From account.

@@ -9,6 +9,7 @@ type Account struct {
 	KeyHeight      uint64 `json:"key_height,omitempty" doc:"The first height at which public_key is in force. Absent for a key of the genesis."`
 	NextPublicKey  string `json:"next_public_key,omitempty" doc:"The key that replaces public_key from next_key_height on, if one is pending."`
 	NextKeyHeight  uint64 `json:"next_key_height,omitempty"`
+	OpeningKey     string `json:"opening_key,omitempty" doc:"The key with which the account was opened. Absent for an account of the genesis."`
 	AcceptedHeight uint64 `json:"accepted_height"`
 	ChainView
 }
@@ -186,6 +187,8 @@ type Status struct {
 	SnapshotHeight    uint64         `json:"snapshot_height"`
 	SnapshotHash      string         `json:"snapshot_hash"`
 	Sync              SyncStatus     `json:"sync,omitzero"`
+
+	PendingIDs []string `json:"pending_ids,omitempty" doc:"The IDs of pending_transfers, while the node drains and has at most about 1,024."`
 
 	PendingTransfers int      `json:"pending_transfers" doc:"Undecided transfers that clients submitted to this node."`
 	PooledTransfers  int      `json:"pooled_transfers" doc:"Transfers that this node holds as a collector or proposer."`

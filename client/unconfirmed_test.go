@@ -37,3 +37,24 @@ func TestPoolTakesOnlyConfirmedOutcomes(t *testing.T) {
 		})
 	}
 }
+
+// The first send reaches a block beside its rival, so the node that gets the resend already knows the transfer.
+func TestResentLoserIsNotAlreadyKnown(t *testing.T) {
+	s := newScript(t, 2, 0)
+	first, second := s.peers[0], s.peers[1]
+	submitted := s.submit(first.node)
+	s.advance(checkInterval)
+	loser := Result{Status: StatusRejected, Reason: ReasonNonceConflict, WinnerID: "rival", Height: 30, ChainView: ChainView{Unconfirmed: true}}
+	first.held, first.reportedHealth = nil, HealthStalled
+	s.writeEvent(first, StreamEvent{Health: HealthStalled, AcceptedHeight: 40})
+	s.writeEvent(first, StreamEvent{Index: 1, AcceptedHeight: 40, Result: &loser})
+	for range 100 {
+		if len(second.held) == 0 {
+			s.advance(checkInterval)
+		}
+	}
+	require.Len(t, second.held, 1)
+	loser.Unconfirmed, loser.AlreadyKnown = false, true
+	s.writeEvent(second, StreamEvent{Index: 1, AcceptedHeight: 40, Result: &loser})
+	require.Equal(t, []any{2, "rival", false}, []any{submitted.answer.Attempts, submitted.answer.WinnerID, submitted.answer.AlreadyKnown})
+}

@@ -1,5 +1,17 @@
 # Installs or upgrades the snownet agent on the hosts of the group "snownet", and registers a release.
-# Validators keep running meanwhile. docs/deployment.md describes the variables.
+# Validators keep running meanwhile. docs/deployment.md describes the whole setup. The variables are:
+#
+#   snownet_binary       the absolute path of the binary on the operator's machine (required)
+#   snownet_credential   the file that `snownet init` wrote (default: .snownet/credential.pem)
+#   snownet_site         the agent's --site
+#   snownet_release      also registers the binary as a release of this name
+#   snownet_release_key  the public file for the agent's --release-key
+#   snownet_agent_flags  further flags; with --listen, also set snownet_agent_host and snownet_agent_port
+#   snownet_user         an existing user that runs the agent (default: snownet, which is created)
+#   snownet_prefix       installs below another directory
+#   snownet_systemd      false installs without calling systemd
+#
+# A new binary is tried on the host first, so Ansible's remote_tmp must allow execution.
 #
 #   ansible-playbook -i inventory.ini deploy/playbook.yml -e snownet_binary=$PWD/snownet -e snownet_release=v2
 - name: Install the snownet agent

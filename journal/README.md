@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their measurements, and what failed. The figures are those of
-their day; [docs/performance.md](../docs/performance.md) has the current ones.
+their day; [docs/performance.md](../docs/performance.md) has the current ones. Many entries end with a mechanism's rules and
+thresholds in more detail than the manual gives, as they were at the commit that the heading names.
 
 Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 [cost-of-fixes](cost-of-fixes.md) measures them together, and [weakened-tests](weakened-tests.md) reviews the checks that had been loosened.
@@ -25,7 +26,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [relay-by-machine](relay-by-machine.md) | Chunks, machine IDs, load and the trace of hops |
 | | [signature-verdicts](signature-verdicts.md) | Dividing the signatures, against carrying coordinates |
 | Large networks | [full-network-runs](full-network-runs.md), [large-network-costs](large-network-costs.md), [busy-nodes](busy-nodes.md), [takeover-at-the-peak](takeover-at-the-peak.md), [sudden-load](sudden-load.md), [ordinary-mtu](ordinary-mtu.md), [verification-switch](verification-switch.md), [large-history-runs](large-history-runs.md) | Slow machines, the costs that grow with the roster, and the long runs |
-| Teams | [access](access.md), [opening-accounts](opening-accounts.md), [python-and-typescript-packages](python-and-typescript-packages.md), [pool-rules](pool-rules.md), [release-gate](release-gate.md), [divergence-trace](divergence-trace.md) | Roles, keys, SDKs and the comparison of releases |
+| Teams | [access](access.md), [opening-accounts](opening-accounts.md), [receiver-key](receiver-key.md), [pool-behind-a-proxy](pool-behind-a-proxy.md), [python-and-typescript-packages](python-and-typescript-packages.md), [pool-rules](pool-rules.md), [release-gate](release-gate.md), [divergence-trace](divergence-trace.md) | Roles, keys, SDKs and the comparison of releases |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
 | | [provable-ancestry](provable-ancestry.md) | Which stored blocks a node may serve |
 | | [recovery-branches](recovery-branches.md), [epoch-numbers](epoch-numbers.md) | Which chain a recovery continues |
@@ -41,7 +42,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [stored-outcomes](stored-outcomes.md) | Proving and correcting the results that release 1 stored |
 | | [paged-state](paged-state.md), [shared-keys](shared-keys.md), [ledger-execution](ledger-execution.md), [reserved-heap](reserved-heap.md) | The memory and the time of a large state |
 | | [history-tiering](history-tiering.md), [block-written-twice](block-written-twice.md) | Object stores, the index and statements; the writes of one block |
-| | [storage](storage.md) | The log, the history index and recovery |
+| | [storage](storage.md), [storage-formats](storage-formats.md) | The log, the history index and recovery; the cost of each write |
 | | [old-disks](old-disks.md) | The high-water mark, the salvage of damaged history, and when data counts as pruned |
 | | [state-sync](state-sync.md) | Snapshots, catching up and backfill |
 | | [peer-transport](peer-transport.md) | Datagrams, streams and address gossip |
@@ -57,6 +58,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [earlier-performance](earlier-performance.md) | The figures before large blocks |
 | | [cpu](cpu.md) | What each change to a validator's CPU time gained |
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
+| | [logged-blocks](logged-blocks.md), [name-claim](name-claim.md) | Blocks that only a log holds; a second process with a node's name |
 | | [host-identity](host-identity.md) | Telling processes, directories, releases and hosts apart; secrets; full disks |
 | | [concurrent-commands](concurrent-commands.md) | The inventory, reservations, overlapping faults and the event log |
 | | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
@@ -74,3 +76,4 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [random-data-loss](random-data-loss.md) | Random backups, recoveries and disk faults, checked against a tree of all blocks |
 | | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md), [one-machine-runs](one-machine-runs.md) | Every run on real processes, failures included |
+| | [command-times](command-times.md), [version-comparison](version-comparison.md) | The time of every command and API call; the first version and release 3 beside this code |

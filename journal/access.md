@@ -41,14 +41,29 @@ For 52 MB that is 0.84 s at 1 Gbit/s, so the roofline is 840 Mbit over the opera
 
 On loopback, with all agents on three cores and their directories in memory, 150 agents took 6.7 to 6.9 s for 34.7 MB, and 100 agents 6.2 to 7.1 s for 52.4 MB, in three runs each.
 Both are about 0.8 GB/s. 150 copies of the larger binary did not fit in the memory at hand.
+Later, the 52.9 MB release binary reached 150 agents on three cores and one disk in 14.7, 14.4 and 14.6 s.
 
 ## nginx
 
 `X-Accel-Buffering: no` on every line-delimited response is enough for streams that only read. Through nginx 1.31.1 with nothing but `proxy_pass`, a transfer's line
 was read 0 to 3 ms after `snownet transfer` returned, with and without TLS to the node. The transfer stream cannot work there: nginx reads the whole request body before it
-connects, so no header of the node's can matter. It works with `proxy_request_buffering off`.
+connects, so no header of the node's can matter. A `Pool` then [sends finite requests](pool-behind-a-proxy.md).
 
 ## The release archive
 
 Its README and manual link to source files, tests and this journal. Rewriting the links needs a public URL, which the project lacks. The archive now has every
 file of the repository, which also lets a Go module use the SDK from it.
+
+## The figures in detail, at `f21ef4da`
+
+### Measurements
+
+[scripts/measure_access.py](../scripts/measure_access.py) produces these on loopback, on Intel Xeon cores. See also the [design](access.md).
+
+| `rotation`: 6 hosts, 8 cores, 5,000 transfers/s | Command | Slowest transfer: 24 validators with `--api-tls`, worse of two runs | `--node-count 60`, one run |
+| --- | --- | --- | --- |
+| No change | | 112 ms | 142 ms |
+| `rotate` | 3.7 s | 116 ms | 151 ms |
+| `rotate`, killed three times | 2.2 s | 112 ms | 143 ms |
+| `rotate` with a dead host, then `up` | 3.5 s | 167 ms | 285 ms |
+| `revoke` of a running host | 3.5 s | 169 ms | 227 ms |

@@ -58,3 +58,56 @@ Ed25519 signature, which stays valid, and reads the block: the payment is its ow
 ## What remains
 
 The record of pending transfers is local, so a second operator relies on the search of the blocks.
+
+## The rules in detail, at `f21ef4da`
+
+### Single transfers and keys
+
+```sh
+snownet transfer --from 1 --to 2 --amount 250   # exits 0 only if accepted
+snownet balance 2                               # reflects every answer that an earlier command got
+snownet keys export 1 2                         # secret seeds as JSON; all accounts without arguments
+```
+
+An account is an index or a customer's name. `replay`, `transfer` and `balance` fail at once if every node is
+stopped. Otherwise they wait up to 15 s for a node that has every block of which an earlier command in `--dir` got an answer. A running `replay` stores that position every second.
+
+If the chain has lost such a block, these commands, `check`, exports and `reconcile` exit 1 with `chain_replaced`, and so does a running `replay`. `snownet acknowledge` accepts the loss
+for this directory, and its own `recover` does that too. While the network is stalled, `balance` is marked as unconfirmed, a `transfer` stays `pending` even if it was decided before, and no blocks are read.
+
+Without `--nonce`, an accepted `transfer` is always a new payment. It takes its nonce only while a node is `serving`, and tries the next
+one if another client used that nonce first. Its reference, which is random unless you pass `--reference`, keeps it from merging with that client's equal payment.
+
+With `--nonce`, repeating the command never pays twice. It is a retry of any transfer with the same accounts, amount and nonce, and reports that one's outcome.
+With `--reference` as well, it means exactly one transfer.
+
+### Sharing a network
+
+A command leases the accounts that it uses, in `leases/` and, on hosts, from two agents in each site, so that other operators see the
+lease. It then continues from each account's `next_nonce`, and opens no gap.
+
+| Command | Leases | If they are taken |
+| --- | --- | --- |
+| A generated load | All accounts but four spare blocks at the top, each of 1/32 of the accounts and at most 8,192 | Uses a spare block, and warns. With all five taken, it waits up to 30 s and then refuses |
+| A trace | Its senders and receivers | Waits up to 30 s, and then refuses and names the holder |
+| `transfer` | Its sender, against other `transfer` commands and `check` | Waits until `--timeout`. During a load it uses nonces from 2^32 on, which opens one gap and keeps later generated loads off that account |
+| `transfer --nonce` | Its sender, against later commands that choose nonces | Sends at once, so it can cancel a pending transfer |
+
+A network with fewer than 64 accounts has no spare blocks. A load that begins beside a `transfer` from one of its accounts first waits
+for that transfer's answer. After 30 s without one, the accounts count as taken.
+
+**Pending transfers.** No command sends another command's payment. If one ends or is killed with transfers undecided, the next one in its directory that needs
+their accounts waits until the chain has advanced for 2 s without deciding any. Before it chooses an account's nonces, it closes the abandoned ones
+with transfers of amount 0, which cancels the payments that the nodes have lost. `--resume` closes none, and neither do rows that keep their nonces.
+
+If no block or answer comes for 5 s, the accounts count as taken. The error names a file whose deletion makes later commands ignore those transfers.
+
+**Named customers.** Generated load, `generate`, `check` and the audit's probes never send from or to a customer. The agents that keep the leases also store which
+accounts have customers, so that holds in every directory that has reached one of them since the import. A running load stops if an import names one of its accounts.
+
+**Your own clients.** `snownet up --client-accounts 1000-1999,5000` reserves accounts when the network is created. Generated load never
+sends from or to them, and a trace may send from them only with `--keep-nonces`. Generated load also leaves out every account that has
+used a nonce of 2^32 or more.
+
+A lease cannot bind another client, or an operator who reaches none of those agents. So after an unexpected answer, `replay` searches
+the run's blocks for another client's transfer on the same account. If there is one, the answer counts as `interfered`, and not as wrong.

@@ -56,3 +56,51 @@ Options that were worked through and not built:
 
 Many connections together can still fill a cap while they stay busy: 64 followers of the block stream, or 4,096 requests that wait.
 Account pages are formatted outside the budget, four at a time.
+
+## The rules in detail, at `f21ef4da`
+
+### The transfer stream
+
+`POST /v1/transfers/stream` is for high rates. It is one HTTP/1.1 request whose body and response stay open, each with one JSON
+document a line, so a proxy must buffer neither. The request has one transfer a line. The response has:
+
+```
+{"health":"serving","node":"n3","version":2,"genesis_hash":"…","accepted_height":41}
+{"index":2,"result":{"id":"…","status":"accepted","height":42,"accepted_height":42,"confirmed":true},"accepted_height":42,"position":"42:…:0"}
+{"index":1,"retry_after_ms":200,"result":{"id":"…","status":"refused","reason":"pool_full",…},"accepted_height":42}
+```
+
+- **Answers** come as soon as each is known, in any order, one for each transfer, and never `pending`. `index` counts the request's
+  non-blank lines from 1. An invalid line is `refused` and does not end the stream. `retry_after_ms` marks the equivalent of a 429.
+  With `"account_only": true`, the node may still have room for other accounts.
+- An answer without `position` has that of the one before it. After a recovery each line has its `epoch`, and a node that changes its epoch ends its streams.
+- **Heartbeats** have `health`. The response is silent for at most 100 ms while an answer is due, and 1 s otherwise.
+  `?idle_heartbeat=30s` raises the second figure, up to 60 s. A blank line in the request, or a change of health or of `busy`, causes a heartbeat at once.
+  A heartbeat has `"busy": true` while the node has less spare CPU than most, or gets blocks late. Prefer other nodes then.
+- After the end of the request, the response ends once every transfer is answered. If the response ends first, the unanswered
+  transfers may still take effect, so resend them. A node that has to catch up ends every stream that waits for a decision.
+- The node stops reading the request while 1,024 answers wait for the client to read them.
+- Transfers with settled nonces queue for a look-up of their outcome, and new transfers go ahead of them. A stream queues about 26,000, or as few as 1,024
+  if other requests use most of the node's unanswered submissions. A further one is `refused` with `overloaded` and `account_only`.
+
+### Limits
+
+| Limit | Value |
+| --- | --- |
+| Batch; request body; stream line | 1,000 transfers; 512 KiB; 16 KiB |
+| `wait`; accounts in a page | 30 s; 100,000 |
+| Time to send a request; to read one write of a stream | 10 s; 10 s |
+| Idle connection, or transfer stream whose request is open but has no input | 60 s |
+| Connections to a node | 4,096, or three eighths of the node's file descriptor limit. A further one replaces the connection that has been idle longest, or waits if none is idle |
+| Transfer streams | 256, or half of the connections. A further one replaces a stream that has had no valid transfer to answer for 5 s. Failing that, after 0.5 s it replaces the oldest one that is 5 s old, or gets 429 after 2 s |
+| Members of batches of over 20, until their answers are read | 131,072. A further batch ends the wait of one that is 1 s old, whose client then has 0.5 s to read, or gets 429 after 2 s |
+| Unanswered submissions | 131,072. A request or an account gets another only while it has fewer than remain free |
+| Concurrent block streams; block reads; uploads over 4 KiB; account pages | 64; 32; 32; 4. A further one replaces one that has waited 1 s for its client, or gets 429 after 2 s |
+| Concurrent block streams and block reads that need a peer | Another 64 and 32, with the same rule. A stream counts here from its first block that the node lacks. If it has begun by then, `overloaded` is its last line |
+| Concurrent statement pages; statement streams | 32; 1,024, or a quarter of the connections. Together they get a quarter of a node's CPU time |
+| Concurrent look-ups of settled nonces | 64 in the local history and 64 at peers, and 16 of each for one request |
+
+Decoding and signature checks get at most half of a node's threads and CPU time, so that consensus keeps the rest. Connections take
+turns of 4 to 64 transfers. A connection's turns grow with its valid transfers, and shrink while it sends invalid, repeated or refused
+ones. All connections together get 1,000 invalid transfers a second checked; above that rate, only the senders are slowed down.
+Encoding blocks, account pages and the roster has a second budget of that size, in which readers take turns.

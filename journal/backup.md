@@ -68,3 +68,30 @@ The first backup takes 21 s of CPU, probably mostly for the JSON in which an age
 
 Two concurrent backups were killed at random moments, 60 times each, beside 1,000 transfers/s. 14 restores of the result, half of them onto hosts, were killed up to three times each.
 Each finished when repeated, and passed the audit of all 15,000 answers.
+
+## The rules in detail, at `f21ef4da`
+
+### Restore
+
+```sh
+snownet init --dir clone     # then start the agents with clone/credential.pem
+snownet restore s3://backups/testnet --dir clone --hosts hosts.txt --nodes 60
+```
+
+`restore` takes the flags of `up` that place nodes, with the same defaults. `--height` selects an earlier backup.
+
+1. It reads the whole backup. If an object is missing or damaged, it names that object and creates nothing.
+2. It executes the blocks above the snapshot. So run it from a build that has the chain's rule version.
+3. It creates validators with new keys, and names that continue those of the backup's roster.
+4. It begins a new epoch with them, and adds empty blocks until the chain has committed to a snapshot.
+5. The first archive node gets the history, and all nodes that snapshot. Other archive nodes backfill once they run.
+
+If the command is interrupted, run it again. Until it has installed the chain, commands that start or change nodes refuse the directory.
+
+The restored network has the same genesis, accounts and account keys. Balances and outcomes are those at the backup's height.
+A client that had a later answer gets `chain_replaced`, and `audit --results` reports such answers as lost. Later openings and key replacements are lost too.
+
+To roll a network back on its own hosts, run `down --delete` and then `restore`. Other operators must `attach` in a new directory, since `up` in an
+earlier one adds the deleted network's nodes.
+
+The original network may keep running, since the two have different credentials. A transfer that was signed for one is valid on both.

@@ -103,3 +103,66 @@ The fourth passed every check, at 5,000 transfers/s and a load average of 12 to 
 
 The audit's verdict took 10 minutes after the load had ended, with no output while it read the 3 GB of results. An archive copied 160 to 330 blocks a second, below its
 throttle of 390, since churn keeps restarting it and its source.
+
+## The rules in detail, at `f21ef4da`
+
+### Validators that the directory does not list
+
+The tools ask each agent for all its nodes, and read the roster from a node, so they see every validator. They take the roster
+and the height from a serving node, and from a stalled one only if none serves.
+
+| Validator | Appears as | Commands |
+| --- | --- | --- |
+| Started by hand with `snownet node` | `unmanaged` in the JSON, while it is in the roster. After an eviction, a directory that has seen it lists it while it is `diverged` | `status`, `audit`, `replay`, the dashboard, the Prometheus targets and `drain`. No host controls its process, so the others refuse it, and a rollout that leaves it on the old release exits with status 1. |
+| Added by an operator with another directory | An ordinary node, which is then recorded in `network.json` | All |
+
+If two processes run under one name, the later one exits with an error that gives the other's address.
+They find each other through their API ports.
+
+### Adding and draining
+
+`add [--count N] [--site S] [--archive] [--release R] [--snapshot FILE]` returns when the new nodes
+vote and serve. They go to the hosts and sites with the fewest nodes, and run the release of a rollout
+in progress, or else the most common one. `--partition-of NODE --no-wait` adds them on one side of a partition. It refuses a size at
+which the error bound would exceed 1e-6 a year: 11,000 nodes is about the most for the default
+`--epsilon`, so create a network that will grow further with `--epsilon 1e-23`. A `snownet node` that
+is started by hand exits instead of joining a roster that is over the bound.
+
+`drain SELECTOR` returns when the nodes have left the roster and exited. Their data
+stays until `down --delete`. If blocks are missing later, `up` and `recover` restart an archive node to copy them from a drained node's disk. Blocks below a damaged one, or below a range that every disk has lost, are copied too, if the archive node's chain proves them.
+
+- It is refused unless the remaining voters are a quorum of the remaining roster.
+- A node leaves only after its hand-over. It keeps voting meanwhile, and is started if it was stopped.
+  Until it has opened its data directory, it counts as holding every block that is not discarded.
+  While no archive node serves, the holders of a block leave one at a time, so that it is copied first.
+- A node whose host does not answer, or has lost its files, is asked through its own API. If that is silent too, `drain` waits until the network has evicted it,
+  which takes 60 s. It refuses if that node may hold heights that no other has, until you discard them.
+- If the host of such a node returns with its files, the node may join again. It counts as draining until `drain`, or an `up` that finds it stopped, makes it leave.
+- A node that has diverged, cannot be launched, or exits during its drain leaves by eviction too. While no quorum serves, `drain` restarts an exited one, up to five times.
+- A node that has left the roster but cannot follow the chain, as behind a cut or on a full disk, gets 20 s of the drain to forward its pending transfers, including the wait for its eviction. It then stops, and its clients must resend them, as after a crash. The SDK and `replay` do.
+- `drain NAME` also replaces a member of the archive set that no host lists, such as an evicted one that was started by hand.
+- A drain cannot be canceled. After an interruption, run it again. `restart` still applies to the node, so it can be rolled back first.
+
+`churn [--rate R] [--max-down F] [--duration D]` begins a random join, drain, restart or crash `R`
+times a second. At most `F` of the nodes (default 10%, at least one) are out of service at once, for
+any reason; a turn without room is skipped and counted. It deletes the nodes that it drains, and replaces
+one archive node at a time. An action whose host dies counts as abandoned, not as failed.
+
+### Hosts
+
+```sh
+snownet host list                   # address, ID, site, node count, agent version and state
+snownet host remove 10.0.0.7        # dead or alive
+snownet up --hosts hosts.txt        # adds the hosts that are new in the file
+```
+
+`host remove` drains the host's validators under the rules above, deletes the network's files there if the agent answers, and forgets
+the host. Delete its line from your hosts file too, or the next `up --hosts` adds it again. `--force` skips the drain, even if that costs the
+quorum or the only copy of some blocks. If a dead host comes back after its removal, its validators join again as
+unlisted ones, and `up --hosts` takes the host back. Deployment covers setting hosts up.
+
+- Without `--force`, the agent deletes nothing while one of its nodes has not drained, or has a block on its disk that no remaining node
+  reports or that is not in the network's chain. That includes nodes that were drained earlier. The same check precedes each deletion by `churn` and `restart --resync`.
+- A silent host is not removed without `--force` while some heights are on no node that answers, even if the directory lists no node there.
+  The removal of the last such host gives up the archive nodes that the launcher named and that no other host has.
+- `up` refuses a hosts file that names one agent twice. If a network has two such entries, `host remove` of one only forgets that address.

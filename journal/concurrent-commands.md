@@ -77,3 +77,27 @@ network, which makes a seed cost about 9 s. The first run of 200 seeds passed in
   another command's fault stalled them later. It now runs from when no other command can be the cause.
 
 After both fixes the same 200 seeds passed again, with 5 refusals instead of 43, and once more on the engine with the owned ballot.
+
+## The rules in detail, at `f21ef4da`
+
+### Commands that run at the same time
+
+Each command that stops, drains or resyncs a node decides from the nodes' health and from the heights that they really hold, and reserves
+the node in the same step. Other commands count a reserved node as down, and its data as gone unless it is an archive node that only restarts. Only the voters on one side of the
+partitions count towards a quorum, and none with a one-way or partial cut. A command that lacks room only because of
+reservations, or of nodes that are still starting or backfilling, waits and says for whom. Otherwise it is refused at once.
+
+| While this runs | This |
+| --- | --- |
+| `restart`, `drain`, `add` or an action of `churn` on a node | Makes `restart` and `drain` of that node wait. A `fault` waits only until the node's process has started again. |
+| `fault … --for D` | Makes `restart`, `drain` and `up` wait for its nodes |
+| Any command | Is canceled by `down`, and exits with status 1. No node starts after `down` has returned, unless a later command starts it. |
+
+Reservations end when their process exits, however it exits. They belong to one directory. Operators who have each
+attached their own still cannot lose history or the quorum together: each unforced restart, resync and drain is first announced on
+the hosts and then checked again, and the others count an announced node as gone. A host refuses the action if the announcement is over
+2 minutes old, as after a suspension. The announcement of a killed command ends with the next command of its directory, or after 3 minutes.
+One operator's `down` also cancels the other's commands.
+
+`events.jsonl` says who did what. Each line has the `action`, its `nodes` and wall-clock times, and the `user`, the `command` line and the
+`seed` of its random draws. Two actions are observations: `disagree` lists nodes that are stalled at a block that they find invalid, and `exit` those that a drain found dead.

@@ -53,3 +53,49 @@ leader, and the slowest of the same 1,500 runs takes 1.34 s. The preference bear
 The 100,000 chaos seeds could not show it: their faults last at most 10 s, and a healed network is given 60 s to recover.
 After the fix, 4,000 runs with 2 to 30 validators cut into two to four sides for 12 s took at most 1.44 s, and 2,500 chaos seeds of up to 20 validators
 passed with that allowance lowered to 4 s.
+
+## The rules in detail, at `f21ef4da`
+
+### The rule
+
+A **quorum** is more than θ = 55% of the roster. In rosters of 5, 7 and 9 it is one larger, so that two quorums always share two validators.
+Those three therefore stall once 2, 3 and 4 validators are missing, which is under 45%.
+
+For each parent block a validator keeps a preference, a vote, a lock, and the highest lock that it knows of. A vote or lock is a ballot
+number and a child. Both are synced, with their block, before any peer hears of them. A validator backs a block only after it has verified
+every signature or has verdicts on it, has executed the block, and computed the same result as the block's header.
+
+Each block names one process, by a random nonce that lives only in memory. That process may mark one child as **owned**, and validators ignore the mark on any other's block. No other child can be
+locked in ballot 0, so a validator locks the owned child as soon as it has verified it, and one step of evidence decides. Every other block
+starts at ballot 1: a backup's first block, every block of `--proposers N`, and a block whose parent has rule version 1 (there, in ballot 0).
+
+| Step | When |
+| --- | --- |
+| Prefer | The child of the highest lock known; a verified owned child counts as locked in ballot 0. Without one, Snowball's choice. |
+| Vote | For the preference, once in each ballot. A validator follows the highest ballot that it sees. It opens the next if it has no lock in this one, and most answers are in this ballot and share a preference that differs from its vote. |
+| Lock (b, X) | On a set that names a quorum of voters for (b, X), on hearing of that lock, or on verifying the owned child; but never below its own vote. |
+| Accept X | The parent is accepted, and there is evidence that a quorum locked the same (b, X), or a peer has durably accepted X. |
+
+**Snowball.** A validator first prefers the child that reached it first. It then asks six peers, from each site in proportion, or nine in a
+roster of up to 20. The child that most of them prefer wins the round; if none has a majority, the best-ranked wins. The preference is the
+child with the most wins, and no child trails by more than three. In a race the first vote waits for one round. A validator also turns to a
+child that has two thirds of a quorum's votes, and to a racer whose transfers the last winners have left out.
+
+These details carry the promises. Each has a script in `internal/protocol/engine/testdata/scripts`, and a planted bug that the script catches.
+
+1. The preference is recomputed at the moment of voting, and a restart restores the highest lock from the validator's own.
+2. A validator backs only blocks that it holds and has verified. It never adopts a ballot-0 lock by hearing of it.
+3. Votes, locks and blocks stay on every branch until a decision passes or excludes them. A full tree refuses new blocks instead.
+4. A vote or lock counts only at its own height.
+5. A block's validity depends only on it and its ancestors.
+6. A process marks at most one child of a parent, even if that child was lost. A restarted proposer owns nothing.
+7. After a rollback, a validator may hold a ballot-0 lock on a block that it now finds invalid. It keeps, names and serves that block, and
+   ignores the lock only once a quorum reports the block invalid.
+
+**Safety.** At most one child can be locked in a ballot. Once a quorum has locked (b, X), its members prefer X until they hear of a higher lock.
+That needs a quorum of votes in a later ballot, which a rival cannot get, because two quorums share more validators than may forget. So two
+children are accepted only if a test errs. As for detail 7, a quorum of rejections includes a correct release, so the block is invalid and only
+the faulty minority can have locked it.
+
+**Liveness.** The highest lock spreads with every answer and overrides every preference. Without one, Snowball converges. Either way
+the connected validators come to vote alike in some ballot, and no state of locks waits on a stopped minority.

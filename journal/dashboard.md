@@ -134,3 +134,27 @@ go test ./internal/operator/dashboard -artifacts                 # browser tests
 go test ./internal/operator/dashboard -run Real -validators 160  # the page on 160 real validators
 npx -p typescript tsc -p internal/operator/dashboard/page        # checks the JSDoc types; the page has no build step
 ```
+
+## The rules in detail, at `f21ef4da`
+
+### Charts
+
+Dotted lines mark the faults and membership changes that commands caused, with the number of nodes. The latest 12 are also listed below
+the charts. Latency has a logarithmic scale.
+
+| Series | Source |
+| --- | --- |
+| Accepted | Accepted transfers in executed blocks, as the median over the serving nodes |
+| Rejected | Transfers that were pending at a node and were rejected, summed over the nodes. It omits a rival that arrives after the decision |
+| p50, p99 | Time from submission to answer at the entry nodes, interpolated in their histograms, whose buckets are 100 ms wide from 200 to 600 ms. Neither exceeds the slowest answer |
+
+The latency omits the client's round trip, its failovers, answers of a node that missed a poll, and the late answers of a node
+that was out of service while most others served, whose clients had moved on. For the latency that clients
+saw, use `replay`. A gap in a line means that there was nothing to measure.
+
+### Cost
+
+Each poll makes one call to each host, and so one status request to each node, however many browsers are open. Only a look-up
+of a transfer or an account calls nodes for a browser: at most 25 requests, and four look-ups at a time.
+
+With 2,000 nodes, the page is drawn in about 0.3 s. `go test ./internal/operator/dashboard -artifacts` keeps screenshots of the browser tests.

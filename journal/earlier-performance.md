@@ -55,7 +55,7 @@ The stages of a block include validators with no waiting client, which decide an
 `scripts/faults/goodput.py bin/snownet records` puts 24 validators on two cores, and offers them from half of their capacity of about 9,600 transfers/s to five times that. Each load
 lasts 20 s on a new network, and goodput is the final answers a second after the first 3 s. The three runs were simultaneous, on ten cores each. They stop with the excess still pending.
 
-![Goodput follows the offered load to 10,500 answers a second, and falls to 8,600 at 48,000 offered](../docs/images/goodput.svg)
+![Goodput follows the offered load to 10,500 answers a second, and falls to 8,600 at 48,000 offered](goodput.svg)
 
 | Offered transfers/s | Goodput | Answers with status 429 | Highest memory of a validator, MiB |
 | --- | --- | --- | --- |
@@ -150,7 +150,7 @@ Bold figures miss their goal. In a steady run a validator sends 80 to 86 queries
 Most slow seconds are at the start of the load. The interval then stretches, and shrinks again only slowly. From 4 s after a site's cut, each second's p99 is 425 to 675 ms.
 
 After a three-way partition of 15 s, the slowest transfer sent after the heal took 1,789 and 1,766 ms in two runs, within P3's 2 s. The backlog was answered after **14.3 s**, against a goal of 8 s.
-The [audit](../docs/audit.md#faults) exempts that backlog, and the transfers during a site's cut, because they were sent with under 80% of the roster connected. So its pass does not mean that they took at most 2 s.
+The [audit](../docs/audit.md#audit-during-faults) exempts that backlog, and the transfers during a site's cut, because they were sent with under 80% of the roster connected. So its pass does not mean that they took at most 2 s.
 
 | Offered transfers/s | 10,000 | 15,000 | 30,000 | 65,000 |
 | --- | --- | --- | --- | --- |

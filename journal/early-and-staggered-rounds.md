@@ -104,3 +104,23 @@ rank. Snowball's unstable point is near 58% for the worse rank, which is just wh
 | Fewer, larger first rounds, so that three pooled peers suffice | Not built. Validators without clients would decide 16 heights late |
 | Pooling from the same machine, or one query for a machine's validators | Not built. Of three neighbours at most one has the turn. A draw of whole machines is a draw of correlated samples, and counts as a quarter of its size |
 | A fixed committee in each site that pushes its tallies to everybody | Not built. The bound would hold, but validators would no longer sample for themselves |
+
+## The rules in detail, at `f21ef4da`
+
+### Early and staggered rounds
+
+While owned blocks with transfers follow each other, a first round is **early**: it is sent when the parent is verified, before its block exists, which saves the outward trip.
+
+Rounds are also **staggered**. A validator has a **turn** at every second to fifth height, at most 450 ms apart if the blocks allow, and that one draw serves the heights since its last turn. A validator with a
+waiting client pools from the peers whose turn it is, saturated ones last, and needs no draw of its own. The others decide after two turns, so their reads trail by about 0.5 s, and by 1 s or more under a heavy load.
+
+Turns come more often in a roster of up to 20, and in a site of under 100 that pools. A race has none.
+A late answer causes an extra round unless its sender has published high load, so that turns do not slow the detection of failures. There are at most eight in a row, and then one a second.
+
+### When peers are silent
+
+With over an eighth of the roster suspected, or of the queries unanswered, sampling needs too many rounds, and validators count the locks in the tree. From 3% of lost queries on they do both.
+
+Rounds of four, three of them in the own site, spread the sets of backers. They take the whole query rate only for a backup's first block, in a race that sampling cannot decide, and for a client whose height is overdue.
+
+A validator without a quorum of live peers polls everyone, and neither test can pass. Suspecting a peer never lowers the quorum.

@@ -26,3 +26,19 @@ We had expected bursts to add 150 ms. They added more, for two reasons. Gossip m
 arriving, and restarting timers, for several bursts. And the first suspicions make bursts larger, which lengthened the timeout for the rest.
 
 A shorter timeout while rounds go unanswered later cut the 650 ms to about 530 ([failover.md](failover.md)).
+
+## The rules in detail, at `f21ef4da`
+
+### Liveness
+
+Each validator advances a 13-bit heartbeat counter every 50 ms, beside its machine's load and a flag for its link, and fills every query and answer with a segment of its table of
+counters. A peer is suspected when its counter has stood still for 350 ms while enough of the node's queries closed to expect news, or for 2 s
+in any case.
+A node that is catching up, lacks an accepted block, is stopping, or has waited over a second for its disk keeps its counter still.
+So does one that was paused for over 600 ms, until a peer answers a new query, and one that has had no answer for 1.2 s.
+
+Suspects are left out of samples, relay trees, collectors and proposer ranks. A node probes one random suspect up to four times a
+second. A node without a quorum of live peers reports `stalled` and polls everyone.
+
+A node whose every answer takes over 150 ms, also from its own site, or that loses a quarter of its queries for a second, calls its link **degraded**, unless its own core is saturated. Its peers then leave it out like a suspect,
+but still relay blocks to it and do not evict it. They ignore the flags while over 30% of the live members set them, or while a quorum needs those members.

@@ -68,3 +68,37 @@ That cause is inferred from the blocks' times, and the simulator does not show i
 | The next block | The same, from when that is due |
 
 Lateness decays at a quarter of the rate at which it grows. Sites that together hold at most a fifth of the validators raise the measured round trip to 200 ms at most. [Silence](takeover-at-the-peak.md) has a shorter rule.
+
+## The rules in detail, at `f21ef4da`
+
+### Replacing a proposer
+
+A block names the proposer of its child, so a planned change costs no slow height. A proposer names a backup that has just offered itself: at the end of a term
+of 128 heights, when it is stopping, and when its own blocks have been 100 ms late in all. Above the signature budget it stays for another term, unless that backup has far less load.
+
+| Role | Goes to |
+| --- | --- |
+| Backups | Four validators on different machines, the first ones in different sites, in an order that all derive. From 64 validators on, each header marks loaded ones to pass over |
+| Successor | The backup with the commonest build, if validators rely on verdicts; then the least load; then the shortest round trip. Otherwise a canary keeps its turns |
+| Collectors | Machines without another role that are not busier than most. A saturated one is replaced |
+
+#### The failure detector
+
+The first two backups probe the proposer every 100 ms. Its **lateness** grows while it owes an acknowledgement or a block, and otherwise decays. The deadlines follow
+the measured round trips, and those for blocks also the load. It is **demoted** at 200 ms of lateness, after a round trip and 220 ms of silence, for an invalid
+block, or for leaving out a transfer that it had promised. A backup blames it only while its own queries are answered.
+
+1. A backup sends every validator a notice, on which they **fence** the proposer: for one second they take no block from it directly. An invalid block needs no notice.
+2. Collectors send their batches, with their verdicts, to the first backup. Above the signature budget, nobody takes the gap between blocks for a loss.
+3. After one round trip that backup extends the last block with the oldest 4,096 transfers. Each further backup waits 150 ms more.
+
+So a failure costs about 500 ms. A proposer that gets the notice in time hands over instead. A backup that is slow itself hands over at once.
+
+A demoted validator ranks last for a minute, or for 10 s if it was only silent. `status` names it with its release and the reason once over a fifth of the serving nodes report that.
+A notice that rests on a transfer carries it. If that signature is invalid, receivers demote nobody for lateness for 2 s.
+
+A validator that holds a transfer and gets no acknowledgement from the proposer or any backup steps in, whatever its rank. In a race, a backup that has to step in
+demotes a racer, if that has missed an acknowledgement or the backup steps in twice in a row.
+
+An entry validator tells its clients that it is `busy` while it has less spare CPU than most, gets blocks late, or has a degraded link. It reports `lagging` once three routes
+in a row have not acknowledged its transfers, half of its queries go unanswered, or its link takes over 300 ms.

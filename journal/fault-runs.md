@@ -235,7 +235,7 @@ It reports P4 as `unchecked`, because churn never costs the quorum.
 
 ## After the rewrite of the engine
 
-docs/fault-tests.md has one run of `stop.py` (twice), `partition.py` (twice), `restart.py` and `overload.py` at `11545cb`, on eleven cores. All six passed at the first attempt.
+The last section has one run of `stop.py` (twice), `partition.py` (twice), `restart.py` and `overload.py` at `11545cb`, on eleven cores. All six passed at the first attempt.
 `soak.py` (9 validators, 60 s) and `churn.py` (20 validators, 40 s) ran only as short trials on three cores, and passed. Two other trials crashed:
 `stop.py` on sites too small to have collectors, which is fixed, and `checkpoints.py` with three validators, since it needs one that is not an archive.
 
@@ -342,3 +342,78 @@ The schedule has no `recover`, no discarded height and no power loss, and its ar
 Separate runs at `722ce19` used six validators and 1,400 transfers a second:
 
 - **A lossy recovery.** Two nodes were killed, the other four wiped 4 s later, and `recover` ran. Of 480 reads with earlier positions, the 276 on the kept chain were served, and the other 204 got 409. The running `replay` exited 1 with `chain_replaced`.
+
+## The figures in detail, at `f21ef4da`
+
+### Fault tests
+
+The scripts in `scripts/faults/` start real validator processes in three emulated sites (round trips 30, 50 and 70 ms), send a load
+with 3% double-spends over 1,000,000 accounts, inject a fault, and check every answer, most with the audit. Each prints a JSON report, keeps
+its records in a new directory, and exits 1 if a check fails. They need Linux and Python 3.10 or later.
+
+```sh
+go build ./cmd/snownet
+scripts/faults/stop.py ./snownet records --action kill --roles proposer,backup
+```
+
+The figures are single runs on eleven cores of a 32-core AMD EPYC virtual machine, whose load average was 3 to 45. **The time limits need
+spare CPU,** and a saturated machine misses them. [The journal](fault-runs.md) has every run, and
+performance has the runs with faults on hundreds of machines.
+
+### Stopping 20% at once
+
+`stop.py` stops 20 of 100 validators, among them the proposer, its first backup and every collector; `--roles` chooses others. The limit for
+every conflict-free transfer, including those in flight, is 2 s.
+
+| Options | Signal | p99, ms | Slowest, ms |
+| --- | --- | --- | --- |
+| The default, 2,000 transfers/s | SIGSTOP | 693 | 923 |
+| `--action kill --rate 5000` | SIGKILL | 1,079 | 1,376 |
+
+The script also checks that no validator exceeds its query rate by more than 78 queries in any interval: 65 that it may save up, and 13 for the age of a status.
+
+### Partitions
+
+`partition.py` cuts 30 validators apart for 60 s, at 2,000 transfers/s. No side accepted a block with a transfer that was sent after the cut,
+every transfer got its answer, and all five promises passed. Times run from the `fault heal` command.
+
+| `--split` | During the cut | Every node accepts again (limit 3 s) | The backlog of 112,800 transfers is answered |
+| --- | --- | --- | --- |
+| `halves` | Both sides stall | 0.41 s | 4.6 s |
+| `sites` | All three stall | 0.52 s | 4.6 s |
+
+### Overload
+
+`overload.py` schedules 120,000 transfers/s for 15 s on 12 validators, three times the chain's capacity. The height rose by 9 to 11 every second,
+at 39,006 accepted transfers/s, and 13,925 submissions were refused with the transfer stream's equivalent of 429. The client held the excess, so
+the slowest transfer took 30 s, and P3 was missed. All 1,800,000 got an answer, every answer matched the chain after SIGKILL of all validators, and no
+validator used over 183 MiB.
+
+### Reads after a restart
+
+`restart.py` runs 20 validators at 2,000 transfers/s, and polls each killed node every 2 ms from its start. Each answered only 503 before its first read.
+
+| Killed | Highest height seen before the start | Lowest first read | Slowest first read |
+| --- | --- | --- | --- |
+| One node, started at once | 50 | 52 | 0.25 s |
+| One, for 5 s | 142 | 147 | 0.56 s |
+| Four, for 10 s | 285 | 291 | 0.75 s |
+| One, started behind a partition that heals after 5 s | 362 | 418 | 5.70 s |
+| All 20 | 458 | 458 | 0.82 s |
+| One, for 70 s, past its eviction timeout | 1,184 | 1,194 | 1.11 s |
+
+### Consecutive nonces beside a full pool
+
+`spread_run.py` fills the proposer's pool with the waiting transfers of nine accounts at their gap limit. A tenth such account then sends 200 consecutive nonces, which
+alternate between two validators. On three cores they took 0.1 to 0.4 s, against a limit of 2 s. The script has no other load and no audit, and needs the Python package `cryptography`.
+
+### Longer tests
+
+At their full size, `checkpoints.py` passes on 12 cores. `soak.py` and `churn.py` passed in one run side by side on 32 cores, with `churn.py` on tmpfs. The slowest
+transfer that P3 covers took 1,999 ms in `soak.py`, which leaves no margin, and 740 ms in `churn.py`. Both miss P3 on nine or fewer cores with a saturated disk.
+
+| Script | Runs | Checks, besides the answers |
+| --- | --- | --- |
+| `soak.py` | 20 validators with `--proposers 3` at 5,000 transfers/s for 20 minutes, split three ways for five of them | Memory, disk, undecided blocks and pools stay within their caps |
+| `checkpoints.py` | 7 validators at 20,000 transfers/s, all killed whenever one begins a checkpoint | The disks stay within 1 GiB |
+| `churn.py` | 100 validators at 1,000 transfers/s for 30 minutes, with a join, drain, restart or crash each second | Every action completes |

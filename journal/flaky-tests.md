@@ -37,3 +37,17 @@ Both were [addressed later](bugs/bug-tests-fail-on-stalls.md).
 
 - Two tests under the tag `mutation` judge real latency: the comparison above, and the unchanged rolling upgrade with its limit of 2 s.
 - The peer network's tests lose a message if its dial takes 2 s. That happened once, with SIGSTOP and about 100 tests on three cores.
+
+## The rules in detail, at `f21ef4da`
+
+### Finding a test that depends on timing
+
+Copies of one test binary that compete for a few cores expose such a test much sooner than repetition does:
+
+```sh
+go test -race -c -o /tmp/replay.test ./internal/load/replay
+for copy in 1 2 3 4; do taskset -c 0,1 /tmp/replay.test -test.parallel 32 -test.shuffle on -test.count 5 & done; wait
+```
+
+A few tests judge real time and excuse no delay: the rehearsals under the tag `mutation`, and `OneVerdict…`. Each runs alone in its package.
+They can fail on a machine that suspends their processes, `OneVerdict…` after 300 ms.

@@ -57,3 +57,47 @@ The 180 s run missed through one episode of 8 s, in which the stolen time triple
 second block took 313 ms to leave it, and it was demoted. The restart began its last batch after 32 s, and then waited until 77 s for one machine that could hardly keep up.
 
 The round used 174 core-hours, of which 26 went to a fetch that took three minutes.
+
+## Third round
+
+**Question.** The promises are made for 2,000 validators, and the [small network](small-network-runs.md#fifth-round) has a third of the peers and slow machines. With 10,000,000 accounts and a chain of 50,000,000 transfers,
+is any answer lost or wrong under a pause, churn, a rolling upgrade, real partitions and real power losses? Do 30,000/s now hold for 3 minutes, and what does release 3 do on the same machines?
+A step to 50,000/s at half density needs 260 machines, so it uses a part of the same ones.
+
+New Zen 5 machines, all with IFMA, ran `4d7450fe` with 10,000,000 accounts on a generated chain of 50,000,000 transfers. `generate` took 180 s on eight cores, and `up` 25 s. Each row is one run, in this order, under
+`audit --follow` unless it says otherwise. No replay saw a wrong answer, and P1 and P5 passed in every audit. I did not collect the machines' CPU samples.
+
+| Run | Latency | Audit |
+| --- | --- | --- |
+| 5,000/s, the first 6 s | 248/1,692/1,764 | Not audited. The generator lagged by 1.2 s |
+| 5,000/s for 15 s, just after the archive node's start | 175/**644**/824 | Pass |
+| 30,000/s for 180 s | 283/**1,135**/**2,204** | P3 fails, in one episode of 9 s without a demotion |
+| 5,000/s for 15 s | 168/265/520 | Pass |
+| 30,000/s, a fifth of the machines paused for 6 s | 283/**1,504**/**2,682**, with demotions | P3 fails, in the pause's first second |
+| 30,000/s, one site really cut off for 12 s | 295/2,081/**6,170** | P3 fails after the heal. The cut itself cost a p99 of 1.5 s |
+| 30,000/s, a fifth of the machines lose power and start again | 270/722/1,442 | P3 passes, and P2 is `unchecked` |
+| 5,000/s and 36 s of `churn`, with an `add` of 8.2 s | 170/319/530 | Pass |
+| 5,000/s and a rolling upgrade, which took 77 s | 244/656/984 | Pass |
+| 5,000/s and a three-way partition of about 18 s | The backlog took up to 21 s | Pass. The heal took seconds to reach all machines, so it gives no time for the backlog |
+| 5,000/s, every validator's machine loses power | The backlog took up to 24 s | P3 fails with 3,316 ms just after 80% had returned, and P2 is `unchecked` |
+| 50,000/s for 15 s | **Carries 31,300/s:** 2,568/16,515/19,279 | Not audited |
+
+**Why P2 was `unchecked` twice.** The audit could not read the reference chain up to the last block of a few nodes, which were catching up: two after the total power loss. After the fifth's power loss, the next audit
+compared all nodes and passed. After the total one, a second audit compared all 2,000 nodes from height 1 and failed P3 again, but I cut off its lines for P1 and P2, and then deleted the network.
+
+The only archive's host kept its data outside the file system that a power loss rolls back, which is too small for the chain. Its processes were killed, but lost no unsynced write.
+
+The same machines then ran `e57e1ee7` and release 3 with 1,000,000 accounts. Each run was audited afterwards and passed, but for the first 4 s of each network and release 3's overload, which were not audited.
+
+| Run | `e57e1ee7` | Release 3 |
+| --- | --- | --- |
+| 5,000/s for 15 s | 166/286/430, and 169/303/429 for conflict groups | 288/433/724, and 299/445/540 |
+| 30,000/s | 259/521/1,459 for 180 s, with no demotion, at most 257 MiB, and 97.5% sampled acceptances | Carries 9,300/s |
+| 5,000/s, with an `add` of 3.9 s and a rolling restart of 40 s | 178/442/814 | |
+
+So 30,000/s hold for 3 minutes with 1,000,000 accounts, and miss by a tenth with 10,000,000. The two runs differ in the build and the audit's load too, and I did not trace the episode.
+
+**Half density.** 260 of the machines ran 520 validators with 10,000,000 accounts, and `up` took 52 s. Three audited steps from idle to 50,000/s of uniform senders, for 30 s each, gave 269/872/1,292, 304/596/1,009 and 289/583/1,036.
+The worst second's p99 was **1,046**, 726 and 789 ms. The miss was the first second of the first run, in which the generator lagged by up to 670 ms.
+
+The round used 361 core-hours.

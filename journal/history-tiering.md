@@ -60,7 +60,7 @@ A version-1 header does not commit to its outcomes, so those blocks are not tier
 The first measurement of cold look-ups was 0.8 ms at 25 million transfers and 2.2 to 2.5 ms at 250 million, which looked like the index. The profile gave the index 5%, and 53% to the first check of a stub's
 parent links, which opened the file once for each header. A short chain has so few stubs that most look-ups found theirs checked. One checksum over the frames replaced that.
 
-docs/history-stores.md has the present figures.
+docs/performance.md has the present figures.
 
 ## The history of an ordinary validator
 
@@ -104,3 +104,38 @@ The run says little about latency. Compilers and tests used the same cores durin
 
 A fault test later found a third surprise of Pebble. It creates an empty log although logs are disabled, flushes it in the next `Open`, and repeats a failed flush at once. So a node that started on a full disk
 spun and could not stop. The test that failed each write had only ever opened a new database.
+
+## The rules in detail, at `f21ef4da`
+
+### The index
+
+An archive node indexes the heights of each account's transfers and of each nonce, in `index/`. A look-up is then one seek and one block read, however long the chain is, and every node
+serves statements through it. `indexed_ranges` in the status lists the heights that it covers. The newest 24 MiB of blocks are not indexed yet, and are scanned.
+
+No acknowledgement waits for the index. It is built again from the blocks if it is damaged, has another format, belongs to an abandoned chain, or you delete it while the node is stopped. Meanwhile, a
+read that needs the missing part goes to another archive node, or gets 503. The index stops growing below 256 MiB of free space, and `warnings` says so.
+
+### What an archive node does
+
+1. It uploads each 16 MiB of blocks to every store, as an object that is named by its heights, its last block's ID and its hash. Archive nodes cut the same objects, and upload none that a store has.
+2. It keeps its newest segments, up to three quarters of `--retention`. It replaces an older one by **stubs**, which hold the blocks' headers and their positions in an object.
+3. It reads an old block with one request, checks it against the proven header, and caches it in the last quarter of `--retention`. It asks the next store only after a failure.
+4. It lists the stores every 10 s, and reads their objects continuously at 4 MiB/s, which a cloud service may charge for. It writes a missing or damaged object again, from its disk or another store.
+
+No other object is ever changed, and none is deleted. `tiered_ranges` in the status lists the heights that come from the stores. Blocks of rule version 1 always stay on the disk.
+
+A new archive node reads each object to write its stubs and its index, and backfills only the other blocks. `snownet backup` to a store adds a snapshot and the newest blocks. Archive nodes upload no snapshot, so only a backup makes a store restorable.
+
+### Faults
+
+No acknowledgement waits for a store. `history_stores` in an archive node's status, `snownet status` and `snownet audit` name one that has a problem.
+
+| A store | Effect |
+| --- | --- |
+| Takes over 1 s for a request | Only old reads wait. With several stores they go to the fastest |
+| Is down, or takes over 4 s for a block | Reads go to another store or archive node, or get 503. If no store answers, `audit` exits 3 |
+| Is full | Segments stay on the disk until enough stores have their blocks |
+| Loses, truncates or alters an object | It is repaired from another copy. The warning stays for an hour |
+| Has lost the last copy | Those heights are lost blocks: 503, and `audit` fails. The stub stays, so put the object back if you find it |
+
+To replace a store, run `restart --all` with the old and the new one, wait until the new one has as many objects under `blocks/`, and run it again with only the new one.

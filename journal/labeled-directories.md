@@ -69,3 +69,52 @@ Users pay with one more command: a deleted directory or subdirectory no longer s
   labeled only if the log recomputes all that it could hold, or if the node has never run and is no archive node. The returning disk is then `unlabeled`, and nothing on it is deleted.
 - **A node that was started by hand on a wholly unmounted disk** has no file that shows its earlier run, and starts as a new one. `recover` took its answer for that of the
   member with its name, and dropped an accepted transfer that only the unmounted disk held. It now compares the node's key with the roster's.
+
+## The rules in detail, at `f21ef4da`
+
+### Labels
+
+The data directory and its subdirectories may be mount points or symbolic links. An unmounted disk looks like an empty directory, so each of them, except `quarantine/` and `index/`, has a **label**: the genesis hash, the node's name, an owner, a random **instance** ID and a checksum. Creating, wiping, resyncing or adopting a node draws a new instance.
+
+A directory is **unavailable** unless all four labels are the expected ones. Its node then does not start, a running node exits within 2 s, and no unforced command deletes it. Its key and blocks count as unknown, never as lost. `snownet status --json` gives the cause in `disk.reason`:
+
+| Reason | Cause | To keep the key |
+| --- | --- | --- |
+| `missing` | No label and no files: unmounted, or deleted | Mount the disk |
+| `unlabeled` | Files without a label | Put back the whole directory |
+| `other_instance` | A backup from before a wipe or resync, or a disk that returned after an adoption | Put back the current instance's directory |
+| `other_owner` | A link to data of another copy of the network | Replace the link with a copy of its target |
+| `other_node`, `other_network` | The wrong disk | Move it away, and mount the right one |
+| `unreadable` | An I/O error, a damaged label or a dangling link | Mount or repair the disk |
+
+A host reports an unmounted or deleted `nodes/` or `nodes/NAME` in the same way. For its whole directory, see Deployment.
+
+#### Adopt a directory
+
+If the right directory will not return:
+
+```
+snownet up --adopt n3,n7                   # nodes of a host
+snownet node --config node.json --adopt    # a node that you start by hand; this exits at once
+```
+
+Adoption keeps every block and snapshot that is there, deletes the key, and writes the labels of a new instance. The node then joins as a new validator, which needs a quorum of the others, or else `recover`. That command counts the replaced instance as possibly intact.
+
+Adoption leaves an available directory as it is. It refuses one that is unreadable or has the label of another node or network: move that away first. It also refuses linked data of another `--dir`, since a renamed original looks like a deleted one. If the original is deleted, delete the `label` files behind the link first.
+
+`snownet fault wipe` also accepts a `missing` directory. It keeps mount points and links, and deletes only the node's own files behind them.
+
+A node that you start by hand labels an empty directory at its first start. It records the path and the instance beside its marks, and from then on expects that instance at that path.
+
+#### Move or copy data
+
+Stop the node, and move or copy each directory with its `label`. For a backup of a network, use `snownet backup`.
+
+The owner in a label is the host's `--dir`, identified by its inode and creation time. It matters only behind a symbolic link:
+
+| Operation on a `--dir` with links | Result |
+| --- | --- |
+| Rename | It keeps its data |
+| `cp -aL` | The copy has its own data |
+| `cp -a`, or a move to another file system | The new directory's linked nodes are `other_owner`. If the link is `nodes` or `nodes/NAME`, remove it before `down --delete` |
+| Deleting a node or the network | Links at or in a data directory are removed, and their targets stay. A copy may then use them |

@@ -89,3 +89,83 @@ each command, each new connection was held for a random part of what remained of
   begun, which the audit needs for P5. It is now a stop and a start, which finish despite an interrupt.
 - **One timeout for all host queries.** With one silent host, a 1 s pause on another took 6.0 s, because
   resolving the selector waited 5 s. That query now waits 1.8 s.
+
+## The rules in detail, at `f21ef4da`
+
+### Starting and stopping
+
+`up` creates the network, or starts and resumes the nodes of the existing one. It returns when all
+nodes serve, or 3 s after 98% of them do. If a node could not start, has exited or has diverged, `up` names
+it with the cause and exits with status 1. `--min-ready F` accepts any failure of the nodes beyond that share.
+`up` waits 20 s for a silent host whose nodes it needs, or until `--timeout` if that is given. It restarts a running node that hears no peer
+for 5 s without a fault, which gives it the present addresses.
+
+`up --to-release NAME` starts every node of an existing network on another release, all at once.
+Use it for a release that cannot run beside the previous one. No command, even with `--force`, starts a node that has data on a release with a
+lower peer protocol version, which could not read that data.
+
+| Flag | Default | Meaning |
+| --- | --- | --- |
+| `--nodes`, `--accounts` | 6, 100,000 | Genesis validators (at most 20,000) and accounts (at most 200,000,000, if they fit in memory) |
+| `--balance`, `--balances FILE` | 1000000000 | Opening balances. Accounts beyond the file get 0. |
+| `--sites` | 1 | Or as many as `--site-rtt` or the agents imply |
+| `--site-rtt` | none | Emulated round trips for sites 0-1, 1-2 and 0-2, or one value for all pairs. One machine only, so any `--hosts` must have loopback addresses. |
+| `--archive` | one a site | Nodes that keep all history |
+| `--retention` | 512MiB | History that each other node keeps, or more while no archive node has it; at least 4MiB. `restart --retention SIZE` changes it, with `--all` for later nodes too. |
+| `--release` | this binary | See Releases |
+| `--receive-interval` | 5ms | How often a node reads datagrams, at most 20ms. A longer interval saves CPU and adds latency. |
+| `--consensus`, `--evidence`, `--proposers`, `--sample-size`, `--theta`, `--epsilon`, `--query-rate`, `--max-block-transfers`, `--verify`, `--signature-budget`, `--depth`, `--snapshot-interval`, `--eviction-timeout` | see `snownet params` | Protocol parameters, fixed at genesis |
+
+A flag that contradicts an existing network is an error. A one-machine network listens on 127.0.0.1
+only, on ports from 20000 to 31999. A node keeps its ports for life.
+
+`down` cancels the other commands, stops all nodes (SIGTERM, and SIGKILL after 10 s) and ends all partitions. `down --delete`
+also deletes the network's files, and leaves any others in the directory and in its subdirectories, except those of the nodes. It names an unreachable host whose nodes have all drained, and leaves that host's files.
+`up` refuses to create a network over a file of yours that has one of its names, such as `settings.json`.
+
+`down` and `up` cover every node that the agents hold, whoever added it. `down` exits with status 3 if nodes that it does not know may
+still run: on a silent host without listed nodes, or on a host that the directory lacks. Validators that were started by hand keep running.
+
+### Addresses
+
+Validators advertise the name or address in the hosts file, unless the agent has `--advertise`. Hosts may use IPv4 or IPv6, but all
+of a network use the same. If a host maps its own name to a loopback address, as Debian does, its validators advertise the address at
+which the operator reached it. The commands ignore `HTTP_PROXY`.
+
+A node that hears from no peer finds out why, and `up` and `status` print the cause.
+
+Keep `--dir` on a local file system: NFS cannot lock a directory. Set `net.core.rmem_max` to at least 1 MiB, or the kernel
+caps a validator's receive buffer, and drops datagrams when the core is busy.
+
+### Sizing
+
+At 30,000 transfers/s, four validators keep one Zen 5 core half busy. For higher rates, put fewer on a core. Plan a quarter of a core, 256 MiB of memory and 1 GiB of disk for each validator.
+Many accounts need more memory. The nodes of a host share one copy of the accounts file (40 bytes an account). The operator's
+machine uploads it twice, and the agents copy it from each other. A command keeps one to four
+connections to each host, so the operator's hard limit on open files (`ulimit -Hn`) should be ten times the host count.
+
+An archive node also needs disk for the whole chain. Replacing one copies that chain, so keep at least two.
+
+`status --json` of 2,000 simulated validators on 500 agents takes 1.4 s while 25 of the agents are dead, of which 1.3 s is the wait for those.
+The agents run in the same process, on one core of an AMD EPYC virtual machine, so the figure includes no network delay:
+
+```sh
+taskset -c 0 go test ./internal/operator/cluster -run '^$' -bench StatusWithDeadHosts -benchtime 5x
+```
+
+### Generate a long chain
+
+```
+snownet generate --transfers 50000000 --accounts 1000000 --nodes 12 --sites 3
+snownet up
+```
+
+`generate` takes the flags of `up`, and `--transfers`, `--block-transfers` (500) and `--seed`. It signs and executes every transfer, with Zipf(1.1) senders and receivers and no double-spends. Empty blocks then extend the chain until it has committed to a snapshot. Archive nodes get all history and its index. The others start from the snapshot. With `--history-store`, it uploads and drops the old blocks as it goes, and fails if a store does.
+
+It works for networks that have never run. If it is interrupted, run it again before `up`. Each archive node of that machine gets its own copy, so the disk needs room for all of them.
+
+With `--hosts`:
+
+- The first host in the file that can take a node gets `n0`, which is the first archive node. The operator's machine signs the transfers and sends them to that host, whose agent executes and stores the chain. No host receives an account key.
+- The hosts copy the snapshot from each other. If hosts fail meanwhile, up to 10% of the nodes are skipped, and catch up from their peers after `up`. With more, the command fails and keeps the chain: run it again.
+- Archive nodes on other hosts backfill the history after `up`. The other genesis validators backfill none of it (`min_backfill_height`), and ask archive nodes about generated transfers.

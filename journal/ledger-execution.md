@@ -36,6 +36,24 @@ Both changes together, in three alternating runs on a busy machine:
 - **Rewriting that tree** was half of a backlog's cost, since nearly each transfer unpacked and packed a chunk of 32 ranges. On 600 validators it made an overload feed itself.
   Most gaps close within seconds, so the ledger keeps recent nonces as bits, and forgets an account's when its last gap closes. Only what stays open reaches the tree: at a limit of the cache, or in a snapshot's copy.
 
+## Uniform senders on saturated machines
+
+On 150 machines at 50,000 uniform transfers/s, searches in undecided ancestors took 12% of a validator's time, the commit 6%, and reading keys for the verdicts' digests 6%. The first grows with the number of undecided blocks, so it feeds an overload.
+The filter in front of each ancestor had one bit for an account, and passed an eighth to a quarter of the absent ones, each to a cache miss.
+
+`BenchmarkPipeline` with 30,000,000 accounts, in ns for a transfer. The three builds ran at the same time on a busy Zen 5 machine, three times each:
+
+| | Uniform | Zipf |
+| --- | --- | --- |
+| Before | 588, 611, 675 | 313, 433, 462 |
+| A Bloom filter with three bits in one word, of twice the size | 452, 360, 386 | 395, 321, 419 |
+| Also: a commit loads 128 accounts before it writes them | 373, 368, 399 | 298, 281, 439 |
+
+The second change is within the noise here. It stays because the profile of those machines had twice as much time in the commit's load as in the same load of `Prefetch`, which has its own loop.
+
+A temporary benchmark read and hashed 32 random keys at a time from 400 MB, twice for each variant. Collecting the pointers first took a key from 223 and 230 ns to 189 and 183, and was kept.
+Huge pages gave a further 35 to 45 ns. They were not built: a sealed `memfd` needs `MADV_COLLAPSE` and an aligned mapping for them, to save 0.2% of a core at that rate.
+
 ## What failed, or was not built
 
 - My first change made `Overlay` larger, and a closure let each read-only view of it escape to the heap. That was 3% of a machine in an overload. A test now counts those allocations.

@@ -14,3 +14,23 @@ Dropping bytes from a TCP stream is impossible above the kernel, and dropping wh
 A stream reserves the emulated rate ten segments at a time. Reserving a whole block at once would drop every datagram for the next three seconds at 1 Mbit/s.
 
 These faults are not partitions in the event log. `audit` would otherwise expect the selected nodes to stall. It counts them among the fifth that is not up.
+
+## The rules in detail, at `f21ef4da`
+
+### Emulation on one machine
+
+`up --site-rtt` makes each node hold what it receives from another site for half the round trip.
+Connection set-up is not delayed, so the first block or call on a new stream is two round trips faster
+than on a real link.
+
+`fault partition` gives nodes a partition side, which every datagram and frame carries. A node silently
+drops traffic from another side, and a call across the cut runs into its timeout.
+
+`fault slow` and the one-way and partial forms of `fault partition` are emulated by the selected node alone, so they need no root and work on any number of hosts.
+
+| Setting | Datagrams | Streams |
+| --- | --- | --- |
+| `--delay` | Held in each direction | The same |
+| `--loss` | Dropped at random in each direction | Each loss of a segment stalls its stream, for 50 ms and then for 200 ms, doubling. The sixth in a row closes it. |
+| `--rate` | Queued, and dropped if they would wait over 200 ms | They share the rate with the datagrams |
+| A cut | Dropped | Blocks and calls in that direction are dropped |

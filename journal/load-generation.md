@@ -151,3 +151,55 @@ With 512 transfers per pair of nodes and one lock acquisition per batch, three a
 Their send lag had a p99 of 41 to 129 ms.
 
 200,000/s on 9 validators was missed: 145,000 to 163,000/s, with a p99 of 1.5 to 3.8 s and a send lag of 199 to 1,412 ms at p99. Those runs were not audited.
+
+## The rules in detail, at `f21ef4da`
+
+### The generated load
+
+Senders and receivers follow Zipf(1.1), with the lowest account the busiest. With `--senders moving` the busiest accounts change every 2 s, and with `uniform`
+all are equally likely. Transfers are evenly spaced at the current rate. `--schedule 0:5s,50000:30s,50000-1000:10s` idles for 5 s, sends 50,000/s for 30 s,
+and then ramps down to 1,000/s. A longer `--duration` holds the last rate. An amount is 1 to 100, and at
+most an eighth of what the sender is certain to have, so no order of execution rejects it. Balances and next nonces are read from
+the network first, so the load can run any number of times. It needs at least two accounts, and leaves out
+those of other commands, clients and named customers and those that were never funded.
+If no funded account remains, it sends the amount 0 among up to 1,024 high accounts, and warns.
+
+At 5,000 transfers/s, `--double-spend 0.03` gives 150 conflict groups a second. The two sides of each go to different validators at
+the same instant, and exactly one is accepted. The groups alternate between two kinds:
+
+- **Nonce conflict.** One nonce pays two different receivers.
+- **Overdraft.** Two nonces each spend three quarters of one balance. The load's highest accounts (half of them, at most 32,768) are
+  reserved for this, in pairs that pay only each other and have nothing else in flight.
+
+If no pair is idle, a nonce conflict replaces the overdraft, and the summary warns. The reference load needs about 600 accounts to
+avoid that at a latency of one second.
+
+### Sending from every site
+
+With `--from-sites`, every load-only agent sends a share of the load, and so does one agent of each site that has none. A sender
+prefers its own site's validators, and fails over to any. On a one-machine network there is one sender a site, inside `replay`.
+
+`replay` still plans and signs the one load, a second ahead, so no key leaves its machine. Time zero is one second after the agents
+have connected to the validators, which they wait for up to 3 s. Each agent measures latency on its own monotonic clock; no clocks
+need to agree. If an agent is silent for 500 ms or restarts, the others take over its transfers until it sends again. That
+delay counts in their latency, so use load-only agents in rehearsals that stop whole machines.
+
+### Limits and measurements
+
+Past `--max-unanswered`, later transfers wait, and the wait counts in their latency.
+
+Measured on a 32-core AMD EPYC virtual machine that was also running other work, so the times are upper bounds:
+
+| Command | Result | Peak memory |
+| --- | --- | --- |
+| `replay --rate 30000 --duration 60s --results FILE`, 4 validators, 1,000,000 accounts | Send lag p99 5 ms, 1.6 cores | 123 MiB |
+| The same for 30 s, with the network stalled until 500,000 transfers are unanswered | Nothing lost or pending | 663 MiB |
+
+### The tracker again
+
+In `BenchmarkRun` at 200,000/s with a results file, the tracker's goroutine took 5.4 µs a transfer, which is a ceiling of 185,000/s. It copied each job into a growing queue, and missed the cache in the map of unanswered rows and in each row's group.
+It now queues pointers, keeps the rows in pages of 64, and allocates a group with its first row. At 120,000/s, alternately on six busy Zen 5 cores, it took 2.0, 2.0 and 2.3 µs instead of 3.5, 3.1 and 3.5. The three changes were not timed apart.
+
+Uniform senders cost a second multiplication for each signature. That makes 8.5 µs with IFMA and 22 µs without, so 50,000/s needs at most 1.1 cores for signing. Reading the public keys from the genesis instead would save half, for 400 MB more memory. Not built.
+
+**`benchmark` trusted one failure.** On nodes that had just started, a first probe of 16,000/s failed, and the search reported 15,300/s for a network that carried 38,100. It now repeats the limiting rate if the three probes since its failure have passed.

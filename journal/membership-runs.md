@@ -78,7 +78,7 @@ The second run's small state does not test the limit, so I also restarted the fi
 two snapshots under load, load average 4 to 8): the peak was 446 MiB.
 
 **Disk.** The log of full blocks fits beside 512 MiB of history, so I changed nothing. With `--proposers 3` under overload it does not; see
-[the limits of storage](../docs/storage.md#limits).
+[the limits of storage](storage.md#limits).
 
 **A client that never caught up.** I interrupted the first two replays of the first run, with 438,192 and 424,795 transfers pending. After a
 CPU shortage the first stayed at 21,000 transfers/s while the validators were mostly idle. `client.Pool` paused 1 s after a 429, ramped up

@@ -90,3 +90,81 @@ The engine must stall here: n1 alone cannot tell that height 26 was decided, and
 The seed now passes because that restore is not drawn, which says nothing new about the engine. `TestCanLoseCountsHeightsThatOnlyTheTargetHasAccepted` fails with the old rule.
 `recover` was not run on this state, since the simulator does not model it. A loss that `loseDisks` draws beyond the limit on purpose can still produce the same state, and would be reported as a stall.
 The new rule changed 1 of 56,157 decisions of `canLose` in 5,000 seeds of three to six validators, all of which passed.
+
+## The rules in detail, at `f21ef4da`
+
+### The roster
+
+The roster is chain state. Operators never edit it: `add`, `drain` and failures change it.
+
+| Change | Requested by | When |
+| --- | --- | --- |
+| Join | The node itself | It has caught up and is not a member: it is new, wiped or evicted. A join retires any older key of the same node name. A new name joins while it still catches up, if the roster has 20 members and at most a seventh is then unconfirmed. |
+| Leave | The node itself | It is being drained. It keeps answering until a quorum of the new roster have accepted its last height. A wiped node that has not joined again removes its previous key. Beside at most five live members, one that cannot catch up leaves all the same. A node that is not a member leaves too, which takes one block and voids any join of its name that is still on its way. |
+| Evict | A proposer | The member has been silent for 60 s, during all of which the proposer had a quorum. |
+
+A change in block h applies from height h+32, and at most 32 blocks are undecided, so the roster of every height being polled comes
+from accepted state. Proposers fill those 32 heights without waiting for transfers, which takes 3 to 5 s.
+
+| Limit, over any 32 blocks | |
+| --- | --- |
+| Joins and leaves | A quarter of the roster, or one. Leaves stop at one member. A node that returns after an eviction is exempt, unless a new node has taken its slot. A drained name is not. |
+| Evictions | A twentieth of the roster, or one. They stop at three members. |
+
+A change waits unless the members that are confirmed to run would be a quorum without the newcomers, or all members are confirmed and each join names a height that was the newest within the last second. A member is
+confirmed once the proposer has seen its heartbeat advance for 350 ms without a gap of 600 ms. While a join or leave waits, silent members are evicted after 3 s.
+An admitted change cannot be withdrawn. So if disks are lost after its proposal, or up to a second before, the new roster may lack a quorum although the present
+one has it. The chain then stalls until `recover`.
+A replacement key counts only from the height at which it becomes active, so a second loss just after that can still need `recover`, if the lost disk alone had accepted the height before.
+A node that has caught up and is not yet a member is `joining`, and already serves clients.
+
+While three validators shrink to two, the drained one is their **spare**. If a remaining member comes back with a new key before the drain has finished, the spare
+votes until that key is active. Any two of the three intersect, so that is safe. It does not vote for a member that is only stopped.
+`drain` therefore waits during a stall. It stops a node that has left only if its height has stood still for 5 s, and then trails the chain for 2 s more.
+
+A request names its sender's height, and is void if that node name has changed since, or after 128 blocks. A minority accepts no
+blocks, so it cannot evict its way to a quorum.
+
+### Starting
+
+A starting node passes three gates.
+
+1. **Disk.** Peers remember the highest vote sequence number that they have heard from each member. The node waits for 11 of
+   them or a majority, whichever is fewer. In a roster under ten it waits for a quorum, and up to 2 s more for every unsuspected member (0.8 s after a pause).
+   An unverified log needs more witnesses. An empty disk has no key to begin with.
+2. **Voting.** It holds a chain as high as any that those peers have accepted.
+3. **Reads.** Every answer states the greatest height at which its sender has locked or accepted a block. The node serves once it has
+   accepted a height T for which answers given after it started are evidence that a quorum stated at most T. Any block acknowledged above
+   T was locked by a quorum, so there is none. Block T must also carry its own result, which those of rule version 1 do not.
+
+A node goes back to the first gate after a pause of 1.5 s, since its machine may have been restored with its memory. In a roster under ten it then gives
+even suspected members 350 ms, or its answer timeout if that is longer. It goes back to the third gate when it falls 32 blocks behind. After a pause it relays none of the blocks that
+waited in its sockets, and fetches the missing ones from one peer of its site. For the first 2 s it takes five blocks in each block interval, so
+that it does not delay the validators that share its machine.
+
+State sync takes over if a node is 32 blocks behind, makes no progress for 1 s, still serves no reads after 2 s, or stays six blocks
+behind for 1.5 s without gaining. While it imports, the node fetches no blocks and starts one round every 400 ms. If it was serving, it reports `lagging` for 5 s more.
+
+#### Peers outside the roster
+
+The roster on a restored disk may be obsolete. So unless a member that already votes answers it, a starting node listens for 1 s, compares its chain with up to nine peers outside its
+roster, and waits while one is ahead. A running node repeats the comparison while it is stalled, or while most of its peers are outside its roster. If most of them hold
+another block at a common height, and those are as many as a quorum of its roster, it is `diverged`, also after a restart.
+
+#### Claims of single peers
+
+One peer may be the only witness of an old disk, or may run a faulty release. Its claim holds a node back until a later answer retracts it, or:
+
+| The peer claims | The node | Until |
+| --- | --- | --- |
+| A greater height | Catches up first | Recent answers of a quorum, or in a large roster of most of a sample, are below that height |
+| A later epoch | Neither votes nor serves | The same process denies it when asked over a stream, or derives it from a block of the node's own chain. Or it has been silent for 5 s, if the node had served before |
+| A vote that the log lacks | Does not vote, unless that peer had confirmed its log since the last start or pause, and sends no receipt for the vote | It has caught up, and the others have accepted 32 more blocks |
+
+For each member, a node keeps a **receipt**: the unparsed start of that member's packet with the highest vote sequence. Receipts survive a restart.
+A disputed node asks the claimant for its receipt, and any reply that shows no lost vote retracts the claim.
+
+A claim of lost votes has no timeout, since its sender may be the only witness of a restored quorum. If the quorum needs the disputed nodes, the chain stalls.
+If their disks were restored, run `snownet recover --force`. If not, the sender's release is faulty: roll it back, since stopping it retracts nothing.
+
+If a quorum remembers lost votes, or 11 members that are most of those asked, the node drops its key and joins as a new validator.

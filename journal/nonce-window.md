@@ -80,3 +80,30 @@ A node has further room for the transfers that are likely to proceed. One accoun
 | Opens one of its account's 4 guaranteed gaps, if each of the account's pending transfers opens one too | 30,720 |
 | Has an account with 8,192 gaps to spare, beyond one for each of its pending transfers | 28,672 |
 | Has an account with a gap for each of its pending transfers, or is within 2,048 nonces of a run that has grown in the last 5 s | 24,576 |
+
+## The rules in detail, at `f21ef4da`
+
+### The nonce window
+
+A gap is a run of unused nonces below the account's highest used one. No gap ever expires. A transfer opens a gap if its nonce is
+above `next_nonce`, or is inside a gap and at neither end of it.
+
+| The transfer | What happens |
+| --- | --- |
+| Opens no gap | It is always in the window |
+| Opens a gap, and the account has fewer than 4 | It is always in the window, whatever other accounts do |
+| Opens a further gap | The account borrows it from a pool of 524,288 that all accounts share, up to 16,384 gaps for one account. Closing a gap returns it. Once the pool is empty, an account may have 8,192, and half as many with each further 65,536 that are lent. So it takes over 500 accounts to limit the others to 64 gaps, and 26,000 to limit them to 4 |
+| Opens a gap that the account cannot borrow | It stays `pending` with the reason `awaiting_earlier_nonces`. It goes ahead by itself once a nonce next to it is used. Each gap that closes also lets one waiting transfer go ahead, which need not be the lowest |
+
+So the nonce window rejects no transfer for arriving out of order. At worst a transfer waits for its predecessors, and consecutive nonces then share a block. If they wait at
+several nodes, that takes a few blocks for every 2,048, or for an account's share of the proposer's pool if other accounts' waiting transfers fill that. The order still matters for funds:
+a payment that overtakes the one that funds it gets `insufficient_funds`.
+
+A node takes 4,915 waiting transfers of one account, and about 5,120 in all, and then answers 429. They never take the room of a transfer that
+opens no gap, and those that are likely to proceed get [further room](nonce-window.md#the-room-for-waiting-transfers). To close a gap that you no longer need, send a transfer of amount 0 with each of its nonces.
+
+A node that drains or stops passes its waiting transfers to its peers. Each takes over up to 65,536, beside the limits above. If none has room, a drain waits, and the node's `reason` says so.
+A stop waits only until no peer has taken any for 1 s. It then logs their number, and their clients must resend them.
+
+Only a network that began under rule version 1 can have expired nonces. A transfer with such a nonce is rejected with
+`nonce_expired`, and its answer has no `height`.

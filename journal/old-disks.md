@@ -54,3 +54,39 @@ Release 1 said `pruned` if the peers that answered lacked the transfer, so an ar
 | **The archive nodes that this node or a replying peer has seen as members, and has not seen leave** | Chosen. Lists are used for one look-up and never merged, so a stale list cannot spread. A name expires after seven days, in case the node skipped its leave by a snapshot |
 
 A node that lacks a block used to answer 410. Since that must now mean "gone", it fetches the block from a peer; 503 would never have ended.
+
+## The rules in detail, at `f21ef4da`
+
+### Old disks
+
+A validator that has forgotten a vote could cast a conflicting one. So at each start a node checks that its log is complete. If it is not, the node takes a new key, keeps all its data and gives the evidence in its status. The old key then counts in no quorum, and the new one votes once a quorum of the other validators has admitted it. If too few of them are left, `snownet status` says so, and `snownet recover` continues the chain.
+
+The checks use a **high-water mark**: the end of the log, which the node writes outside the data directory before each acknowledgement. It is in `marks/NAME/` under the genesis directory, or beside the data directory if that is read-only. `snownet node --mark-directory` chooses another place. Leave the marks out of a node's backups.
+
+| At the start | Key |
+| --- | --- |
+| The history has a block that the log has not accepted | New |
+| The log ends before its mark | New |
+| The node has since served as a member under another key | New |
+| The node had not stopped cleanly, and its log is a copy while its mark is the original | New |
+| The data directory is a copy, and its mark is missing | New |
+| The node stopped cleanly, and its data directory was then moved or copied | Kept |
+| The data directory was moved or copied together with its mark, as with a whole network's directory or a machine's backup | Kept. A copy is unverified |
+| The log's last page is damaged or truncated, and `log/end` covers it | Kept, and the page is repaired |
+| The log ends before `log/end`, and cannot be repaired | New |
+| The log ends in a torn frame: the file ends within it, or its last sectors are zeros that do not begin exactly at its last 4 KiB page | Kept |
+| The log ends in any other invalid frame, and `log/end` does not show that it was unacknowledged. Or that file or the mark is unreadable | Kept, and unverified |
+| A crash or power loss. The mark is synced only at a start and a stop, so it may be behind the log, but never ahead | Kept |
+| The directory has never had a mark | Kept, if it passes the first check |
+
+A copy is recognized by its inode number and creation time, so those two checks need Linux and a file system that stores creation times, such as ext4, XFS or Btrfs. A running node locks its mark, so a copy of its data directory cannot start beside it.
+
+A node with an **unverified** log votes only once every member has answered it, or enough members with checked disks that each quorum contains one. If no such member answers, all its bootstrap addresses, and up to nine peers outside its roster that it hears, must state a height that is not ahead.
+
+An agent that starts a node by itself sets `SNOWNET_AUTOMATIC_START=1`, as should any other supervisor. The addresses may then be as old as the log, so the node waits for a member with a checked disk, or for an operator to restart it.
+
+The file `KEY.unverified` beside the mark keeps that state across restarts. So start all nodes of a copied network. The status names the silent ones, which include any whose data was wiped, and `snownet recover --force` continues without them.
+
+Nothing on a machine reveals a restore that keeps the files' identities, marks included, such as that of a virtual machine's snapshot. The quorums leave slack for a tenth of the roster, and one peer that heard the node's later votes keeps it from voting from its first answer on. The node waits only briefly for that answer: 700 ms of one-way delay can be too slow. So start the other nodes before the restored ones, and restore disks without memory: a process that resumes with its old clock votes until such a peer has answered twice.
+
+Each node stores that evidence in the file `receipts` beside its mark, 64 bytes for each member. It overwrites the file every 100 ms, plus 100 ms for every 100 members, and syncs it every 5 s and when it stops. A failed write is logged, and a damaged entry is skipped.

@@ -1,7 +1,7 @@
 # Open finds
 
 Models that tested payments, drains, recovery and distant sites reproduced these bugs on real processes. None is fixed.
-The names are those of the README's [known issues](../README.md#known-issues).
+The names are those of the [known issues](../docs/known-issues.md).
 
 ```sh
 go build ./cmd/snownet
@@ -10,7 +10,7 @@ scripts/faults/SCRIPT ./snownet control --case CASE --trigger 0
 ```
 
 While its bug exists, a case prints a report with a failed check and exits 1. A traceback without a report means that the setup failed.
-`--trigger 0` runs the control. The scripts need Linux, and `open_drains.py`, `open_history.py` and `open_latency.py` need the Python packages of [`promises.py`](../docs/fault-tests.md).
+`--trigger 0` runs the control. The scripts need Linux, and `open_drains.py`, `open_history.py` and `open_latency.py` need the Python packages of [`promises.py`](../docs/testing.md#fault-tests-under-load).
 
 Unless its section names another commit, each result is from one run at 1105a24, where every control passed once. "Earlier runs" counts the failures of the tester's own script, at an earlier commit.
 

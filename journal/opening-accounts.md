@@ -60,7 +60,7 @@ That was not enough: the documented remedy for `chain_replaced` is to send one's
 | --- | --- |
 | Skip a range at an epoch's first opening | Two restores of one backup skip the same range, and every reader of accounts would meet holes |
 | The API demands the receiver's key for an account that was opened after a recovery | It protects every client and changes no format. But each client, trace and command would fail on a restored network until it sends the key. Not built |
-| The packages' `Payer` demands the receiver's key, and checks it at the position of its submission | Chosen. Other clients remain exposed, which is the expected failure `reassigned-account-index` |
+| The packages' `Payer` demands the receiver's key, and checks it at the position of its submission | Built first. It left every other client exposed, so [the transfer now names the key](receiver-key.md) |
 
 ## What it costs
 
@@ -75,6 +75,10 @@ The figures are the median validator's share of a core, in percent. Both steps a
 | Keys as strings | 23.5, 17.2, 17.8, 17.1 | 18.3, 17.2, 18.6, 16.9 | 1.01 |
 
 `BenchmarkExecute` resolves more: a plain transfer took 347 to 368 ns before, and 370 to 435 ns after, or about 1% of a validator's 3.5 µs at that rate. Encoding and decoding did not change.
+
+A later series compared the feature's commit with its parent on three cores of a busy Xeon, with four validators at 30,000 transfers/s, alternately. The mean validator took 24.4, 23.3
+and 23.0% of a core before, and 24.3, 24.1 and 24.3% after. With both networks on the same cores at once, the CPU time for each accepted transfer rose by 5.5, -0.1 and 4.1%.
+So the cost is about 3%, which is the limit that the feature was given, and these runs do not show that it stays below. The larger `chain.Transfer` is the likely cause; no profile was compared.
 
 `BenchmarkOpenedAccounts` decodes and executes full blocks with a million opened accounts, of which any may send, on a busy Xeon:
 
@@ -91,3 +95,9 @@ The figures are the median validator's share of a core, in percent. Both steps a
 - The same family found a read beyond the ledger, for a scattered nonce of an account that only an undecided block had opened.
 - 24,576 of the largest transactions and their parts exceeded one message. Such a block now goes without its parts.
 - The limit in `DefaultParameters` changed every test's genesis hash, and with it the roles that several tests rely on. `Upgrade` fills it in instead.
+
+## The cost to plain transfers on an idle machine
+
+`c79c6415` and `bfd05918`, which adds the feature, ran alternately eight times each on 32 idle cores: four validators, 1,000,000 accounts, and 7 s at 50,000/s after 2 s of warm-up.
+A validator's CPU time per transfer had a median of 12.24 µs before (11.66 to 12.73) and 12.71 µs after (11.81 to 13.59). That is 3.8% more, and seven of the eight pairs were slower.
+The median lies within the earlier build's range, but the goal of 3% is not shown. The later [receiver key](receiver-key.md) is not in this comparison.

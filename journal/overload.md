@@ -48,3 +48,56 @@ I did not trace the last run. The stolen shares are drawn anew in each run, up t
 - **There is a valley just above the budget.** Those two Zen 3 cores carry 18,000/s with verdicts, but `benchmark` stopped at 7,660/s: a step to 8,000/s needs two seconds to exceed the budget, in which everybody verifies everything.
 - **Memory** stays at 243 to 253 MiB here, also on a validator with a fifth of a core, but reached 333 MiB on stragglers of the full network. A heap under overload has 23 to 46 MB of decided blocks that peers may fetch, and up to 25 MB of pool entries. I have no profile of such a straggler.
 - An entry validator still counts its pending transfers once for each block under congestion, which was 2.5% of eight validators' core.
+
+## The rules in detail, at `f21ef4da`
+
+### Overload
+
+Each stage limits the one before it, so the excess waits at the clients. The network is **saturated** while over a quarter of its machines are 75% busy.
+
+| Stage | Limit |
+| --- | --- |
+| The undecided chain | Twice the **window**: the transfers that are decided in 400 ms, or 700 ms in a race, and 100 ms more from 500 validators on |
+| A block | One window of recent transfers. A backlog may double the decision time while at most a fifth of the machines are 90% busy, and always gets 128 and an eighth |
+| The proposer's queue | One block. Each acknowledgement states the room that is left |
+| A collector | An equal share of that room, which doubles in each round trip |
+| An entry validator | While blocks leave a backlog or are late: what it answers in 1.2 s, plus 192. The rest gets 429, before its signature is checked |
+
+**Order.** Entry validators and collectors send first the transfers under 1.5 s old, with accounts taking turns. An eighth of each packet is kept for the **overdue** ones.
+
+**Fairness.** The accounts with the most pending transfers get 429 first, and one gets at most half of a limit. Overdue transfers, and all after 3 s of full blocks, get as few as 24 instead of 192 in a large roster.
+During a backlog, an account with 4,096 gaps gets 429 for those of them that are over 256 beyond its next nonce, and from 12,288 gaps on for any that far.
+
+**No extra work.** A holder sends a transfer again only if its route changes or a timeout expires, and not while it waits for room. A saturated network's blocks carry at most the
+signature budget without verdicts. [The journal](overload.md) has the other rules, and the measurements.
+
+**Routes.**
+
+- An entry validator whose collectors acknowledge nothing for three timeouts, and at least 300 ms, sends to the proposer itself.
+- A collector whose proposer does not acknowledge sends through a backup, which keeps a copy in case it takes over.
+- Under load a collector uses its streams to the proposers, where one message holds 512 transfers and a datagram only 14. If a stream fails, it turns to a backup's, or else to datagrams.
+- After two unacknowledged datagrams to one peer, a sender halves their size, down to five transfers, in case the path has a small MTU. It tries the full size again at most once a second.
+- Without a quorum, collectors keep their transfers. When it returns, proposals wait up to 1 s for the choice between the sides' branches.
+
+The block interval rises to 150 ms with the rate of transfers, and while some machines are saturated. It rises up to 400 ms once decisions take over 200 ms,
+but only while blocks hold at most 4,096 transfers. A block waits at most 80 ms for the verification of its batches.
+
+`status` and `replay` name the stage that is the bottleneck.
+
+### Limits
+
+| What | Cap | When it is full |
+| --- | --- | --- |
+| Pending transfers at an entry validator | 16,384; 12,288 for overdue ones and during a stall. One account gets four fifths. Those outside their nonce window do not count against one that opens no gap, up to 32,768 in all, or against one that is likely to proceed, up to 31,744. Fewer under overload | 429 with `Retry-After` |
+| A collector's pool | 32,768 transfers in the same shares, kept until blocks have had room for 30 s | Refused; the sender keeps them. A transfer near a growing run of nonces may displace a waiting one, which its sender also keeps |
+| A proposer's queue | 8,192 recent and as many overdue transfers beyond its room | The batch is refused; its collector keeps it |
+| Unacknowledged transfer packets | 4 to 32 for each sender | The rest wait |
+| A block | The window, from 4,096 transfers to `--max-block-transfers` (default 16,384, at most 24,576) | The rest wait for the next |
+| The undecided chain | 16 blocks (4 in a race), or `--depth` if that is less. Two windows, from 6,144 transfers to four full blocks | No block is proposed |
+| Undecided blocks on all branches | 256, and 32 invalid ones | A new block is dropped, and fetched again if peers name it |
+| Blocks being fetched | 64 | The highest is given up |
+| Copies of an undecided block for peers that fetch it | 5 MB/s | The peer asks another holder |
+| Queries | 130 a second, and 65 saved up | The next round waits |
+| Queries held for an answer | 512, for at most 1 s | Answered at once |
+
+Polls travel on their own UDP socket, so they never queue behind blocks or downloads.

@@ -76,6 +76,47 @@ The p99 in ms of the seconds with and without a snapshot, at 30,000,000 accounts
 
 A snapshot costs about a second of CPU in all, so it stays unnoticed only while the core has some room. No run used a real disk.
 
+## Four validators that snapshot together
+
+With 10,000,000 accounts, all validators hashed within 32 blocks and then wrote 60 MB within 4.8 s. On 150 one-core machines at 30,000/s, those seconds had a p99 of 600 to 1,055 ms, and the others mostly 320 to 550.
+
+| Change | Effect | Cost |
+| --- | --- | --- |
+| Above 4,194,304 accounts, the schedule of 30,000,000: the hash has 96 blocks, and the step is 256 | A third of the hashing for each block. At 50,000/s a snapshot every 38 s instead of 19 | A start replays up to about 420 blocks. The longer undo log raised the private memory at 50,000/s from 300 to 348 MiB, of 382 allowed |
+| A write takes 10 s, within 4 to 12 MiB/s | Half the rate of encoding and of disk writes | The log is pruned later, so no checkpoint may start meanwhile |
+| Each sync drops the written pages from the cache | A validator cycles through 4 MiB, instead of touching 240 MB | A start and a download read the file from the disk |
+
+They were timed only together, in one run each of 3 validators on six shared cores at 50,000 uniform transfers/s. The p99 with and without a snapshot was 233 and 220 ms before, and 226 and 224 after. The worst second with one fell from 347 to 257 ms.
+A comparison with four validators on one core was useless, since the two networks settled at 9 and 16 blocks a second.
+
 ## Not done
 
 The operator's commands still load every account. With 30,000,000, `audit` took 4.7 GB, `restore` 4.9 GB, `backup` 2.5 GB and an agent 2.4 GB, and `recover` took 44 s. All of them worked, as did `generate` and `snapshot save`.
+
+## The rules in detail, at `f21ef4da`
+
+### Snapshots
+
+The state's hash is the root of a tree over **pages** of 256 accounts. A validator hashes only the pages that have changed, a share after each block, and a
+later block carries the root. It then writes the whole state at 12 MiB/s, about 6 bytes an account, into a file that shares nothing with another snapshot.
+
+A snapshot is due at each multiple of the **interval**. It is also due at a multiple of the **step** once the blocks since the last one have enough bytes.
+`up` fixes these in the genesis. With `--snapshot-interval N`, snapshots are exactly N blocks apart, as in a network of release 3.
+
+| Accounts | Interval | Step | Bytes of blocks | The root follows after |
+| --- | --- | --- | --- | --- |
+| Up to 1,000,000 | 1,024 blocks | 128 | 24 MiB | 64 blocks |
+| 30,000,000 | 16,384 | 256 | 90 MB | 128 |
+| 100,000,000 | 16,384 | 1,024 | 300 MB | 512 |
+
+### Memory
+
+A validator's private memory is at most 192 MiB plus 20 bytes an account, also while it joins. Each gap in an account's nonces adds to that, as do pools that an overload fills.
+
+From 500,000 accounts on, a validator takes 160 MiB of that as soon as it votes, so that a peak in load causes no page faults. It does so only if its host has 480 MiB for each node, and neither `GOGC` nor `GOMEMLIMIT` is set.
+
+The public keys take another 40 bytes an account, once for each machine. The first validator copies `accounts.bin` into shared memory that the kernel lets nobody change,
+and each checks its hash at its start. So a change to the file cannot affect a running node. Validators share the copy if they run on Linux, as one user, in one PID namespace and with one genesis directory.
+
+`up` and `add` refuse nodes that would exceed the memory of their host or its control group. A host with 4 GiB holds four validators with 10,000,000 accounts, or two with 30,000,000.
+`audit`, `backup`, `restore`, `generate` and `recover` load every account themselves, which takes up to 160 bytes each.

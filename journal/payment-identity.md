@@ -56,3 +56,39 @@ And a resume paid a row that `--keep-nonces` had paid meanwhile: a test paid 11 
 A resume also looks up its rows' own nonces. The cost is one look-up for each shifted row whose own nonce is used, and a refusal if that history is discarded. It was not timed.
 
 A tester found the reverse order open: a killed `--keep-nonces` replay, a renumbered one, and then the resume of the first. That resume now repeats the search.
+
+## The rules in detail, at `f21ef4da`
+
+### Resuming a replay
+
+```sh
+snownet replay day1.csv --manifest day1.manifest --results day1.results.csv   # killed, or ends with pending rows
+snownet replay --resume day1.manifest --results day1.results.csv
+```
+
+Before its first send, a trace's replay syncs a manifest and prints its path. The file has the trace's SHA-256, the options, each account's balance and next nonce,
+and a random reference that every renumbered row carries. It never changes. `down --delete` deletes those in `--dir`.
+
+`--resume` signs the same transfers again, so it is safe any number of times, also at once and from any directory of the network. It collects the answers of the
+rows that are already decided without waiting for their times, continues the schedule, and writes a complete results file. If the trace has moved, pass it as the argument.
+You may add `--ordered` or `--from-sites`, and change `--rate` or `--duration`: a longer one continues a replay that was cut short.
+
+**Resume before any other command sends from the trace's accounts.** Such a command takes or closes nonces of the remaining rows. A resume never renumbers those
+rows: it reports them as `nonce_conflict` and exits with status 1, and you can replay them as a new trace, unless `winner_id` shows that another replay has paid them. The status is 3 if a payment's outcome is `pruned`.
+
+### Keeping a trace's nonces
+
+With `--keep-nonces`, a row with a nonce is sent without a reference, and is a retry of any equal transfer that has used that nonce. So repeating the replay pays none of those rows twice.
+`replay` first looks up each nonce below `next_nonce`, 32 at a time, since it may lie in a gap.
+
+A replay without the flag may have paid a row under another nonce. So unless a row of the trace has used a row's nonce, the sender's earlier transfers are searched:
+by look-ups or, above 20,000, by reading every block. Client accounts need no search. Nothing is sent if:
+
+- A transfer with the row's receiver and amount has the reference of a renumbered replay, from 900000000000000 to 999999999999999, or is in a block of format 0, which has no references.
+- One of those earlier transfers is pruned or cannot be read.
+- A renumbered replay of the sender, in any directory, was killed or has ended with pending rows.
+- One of the agents that keep the leases does not answer, since they record such replays. A renumbered replay of a trace with nonces needs one of them.
+
+Then finish the earlier replay with `--resume`, or send new payments without the flag.
+Likewise, `--resume` of a renumbered replay sends nothing if `--keep-nonces` may since have paid one of its remaining rows, or has not finished.
+The resume of a replay with `--keep-nonces` repeats the search above.

@@ -188,3 +188,87 @@ On a shared 32-core AMD EPYC virtual machine, over loopback.
 | Gossip packets a node sends plus receives each second | 0.9 on average and 1.5 at most while it is polled; 20 with a restart every second | `Gossip` |
 
 `PacedPolls` reports the CPU time per datagram at 400 queries a second, which is mostly the cost of waking threads.
+
+## The rules in detail, at `f21ef4da`
+
+### Ports
+
+A node binds its peer address for **both UDP and TCP**, so a firewall must pass both between all
+nodes. If either is taken, the node exits and names the port. A killed node can bind it again at once.
+
+A node that listens on `0.0.0.0` needs a host to advertise. It resolves that name itself and publishes
+the IP address, and peers send to that address only. A wildcard listener takes its IP version, and all nodes of a network use the same one.
+
+Such a node publishes its address on the route to its peers instead, if the configured one cannot work: a name that the
+machine maps to loopback, or an address that the machine has lost. It checks again whenever it hears from no peer.
+
+| Traffic | Transport | Size limit | Delivery |
+| --- | --- | --- | --- |
+| Polls, other small engine packets, address gossip | UDP | 1,336 bytes, plus 54 of header and MAC | May be lost, duplicated or reordered |
+| Blocks, and large batches of transfers | A TLS stream per pair of peers, used in both directions | 4 MiB | May be lost when a stream fails or a queue overflows |
+| Snapshots, history, look-ups | Calls on separate TLS streams, one call at a time each | Request 1 MiB, response 16 MiB | A response or an error within 60 s |
+
+No datagram exceeds 1,438 bytes with its IPv6 header, so an MTU of 1,500 fragments none. At that MTU, TCP's slow start delays the first large blocks between sites.
+With `cubic`, set `net.ipv4.tcp_slow_start_after_idle=0` on the hosts. See the [measurements](ordinary-mtu.md).
+
+### Finding peers
+
+A node needs one live bootstrap address; the others may be dead or start later. It caches what it learns
+in its peer file, and after a restart needs no bootstrap node. A damaged file is ignored. Datagrams need no
+handshake, so a restarted node polls its peers at once.
+
+Each node publishes one **record**: ID, name, site, address, API URL, release, machine, build, archive flag and a version.
+The **machine** is a hash of the `machine` setting, which an agent sets to its host ID. A validator without it, as in a network without agents, counts as alone on its machine.
+
+Of two records with the same name the higher version wins, so a new address or a new key replaces the old
+one. A starting node has a provisional version, which displaces nothing, until it has [checked its name](name-claim.md). It then
+takes its version from its clock, or publishes one above the highest under its name, so a wrong clock costs nothing.
+
+Records spread by gossip. With 2,000 nodes, all know a new address within about 2 s.
+
+| A peer has been silent for | Effect |
+| --- | --- |
+| 1 minute, and it is not in the roster | Its record is no longer gossiped. A node keeps the most recent of these entries, at most as many as the roster has members |
+| 5 minutes | Its record is no longer gossiped |
+| 10 minutes | It is no longer listed as a source of snapshots or as an endpoint |
+| 1 hour, and no poll, block or call was sent to it | Its entry is deleted, unless this node hears from no peer at all |
+
+A validator that was evicted, or a member that has been silent for 5 minutes, is an **absent peer** until it is heard from again. Its entry stays, replies pass
+its record on to new nodes, and a few nodes contact it in each round. So it finds the network again even if every node that it knew has left.
+Nodes keep the 32 most recent absent peers, for 14 days. Any other needs a live bootstrap address, which `snownet restart` gives it.
+
+Gossip replies carry the peer's wall clock. `clock_skew_ms` in a node's status is its distance from the
+median of up to 14 peers and itself, and affects nothing else.
+
+### When peers are silent
+
+A node drops a datagram that it cannot authenticate, without an answer. So a node that hears from no peer opens a stream to one of them
+every 2 s, and puts what it finds in its log and in the `warnings` of its status:
+
+| Finding | Remedy |
+| --- | --- |
+| The peer has another protocol version. The message names both. | `snownet down`, then `snownet up --to-release` |
+| The peer has another credential, or another genesis | Give the node the network's files |
+| The peer answers over TCP but not over UDP | Open the firewall, or correct the advertised address |
+| The node publishes a loopback address, or one of another IP version | Set the host to advertise |
+| The name does not resolve, or the connection fails | Correct the bootstrap addresses |
+
+The peer protocol is at version 3, and `snownet version --json` prints it. A node also reports a known peer of another version while it has other peers, once a stream has confirmed that version.
+
+### Limits and timeouts
+
+| Resource | Limit | Beyond it |
+| --- | --- | --- |
+| Address book | 16,384 entries | An inactive entry is evicted |
+| Blocks waiting for one peer | 128, 8 MiB, or 2 s | The oldest is dropped |
+| Peers with blocks waiting | 1,024 | Blocks for further peers are dropped |
+| Open streams | 1,024, each idle for 2 minutes | The least recently used is closed |
+| Inbound handshakes | 256, or a sixteenth of the limit on open files, of 5 s each | A new connection replaces one that has sent nothing for 50 ms, or else the oldest from the busiest address after 1 s. That too is 50 ms while more than four in five handshakes fail |
+| Outbound connection attempts | The same number, of 2 s each | A new attempt replaces the oldest one to the address that has the most |
+| Calls being served | 16 | A call waits 2 s and is then refused |
+| Gossip reply | 512 records; 200 extra packets a second over all replies | The requester gets the rest in later rounds |
+| Unacknowledged data (Linux) | 1 s for blocks, 5 s for calls | The stream is closed, and dialed again when needed |
+
+A dial starts a new connection attempt every 200 ms. With the 1 s limit, this keeps a stream out of TCP's
+retransmission backoff after a partition. Other systems have only write deadlines. Connections to different peers
+share local ports, so the ephemeral port range does not limit the validators on one machine.

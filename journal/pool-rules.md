@@ -1,6 +1,6 @@
 # The rules of the Go SDK's Pool
 
-These are the numbers behind the [manual's summary](../docs/api.md#when-a-pool-sends-a-transfer-again).
+These are the numbers behind the [manual's summary](../docs/sdks.md#failover).
 
 ## Choosing a node
 
@@ -13,7 +13,7 @@ The Pool writes every 4 ms. Unless `Submit` names a node, the transfers of 20 ms
 4. `stalled` or `lagging` nodes, only if there are no others
 
 Transfers that are younger than 1 s go first. Older ones get at least every eighth send, with accounts taking turns and each account's
-in nonce order. Each send carries the transfer's [age](../docs/api.md#the-age-of-a-transfer). A node gets at most 16,384 of a Pool's transfers at a
+in nonce order. Each send carries the transfer's [age](../docs/api.md#results). A node gets at most 16,384 of a Pool's transfers at a
 time. 1,024 of them may be older ones, plus 128 for accounts with fewer than 32 there, and 1,024 for refused ones near an answered nonce. A transfer that a healthy node has held for 5 s,
 such as one outside its nonce window, no longer counts. Transfers that find no room wait in the Pool.
 
@@ -42,3 +42,26 @@ late, a transfer that can still make 2 s keeps its one exempt resend.
 | 429 with `account_only` | Resends after the timeout, or once a transfer within about 1,536 nonces is answered. That account's older transfers get 320 sends a second, plus 4 for each of its answers |
 | 503 for one transfer, such as a repeat whose history is out of reach | Resends after the timeout |
 | The transfer is called invalid | Asks other nodes, and returns the error once more than half of its nodes agree and none holds the transfer. An unreachable endpoint counts as a node until the network stops listing it, and always with fixed endpoints |
+
+## The rules in detail, at `f21ef4da`
+
+### Which nodes a Pool uses
+
+One live endpoint is enough. The Pool reads `GET /v1/network` every 10 s, every second while it has only one working node, and whenever it loses a node, and adds nodes until 32 are
+working. It keeps the endpoints that you named, and drops a learned one that fails. It tries the last 32 of those again whenever no
+node is working, until a serving node stops listing them. With `FixedEndpoints`, or once you call
+`SetEndpoints`, it uses only yours. An endpoint may be a load balancer: if no node is working, the Pool opens further connections to
+it, every 250 ms, until one reaches another node.
+
+With `GenesisHash`, the Pool uses no node of another network.
+
+It prefers serving nodes of `PreferredSite`, then those of other sites, then nodes that have been late, and last `stalled` or `lagging` ones. Letting it choose costs much less CPU than
+naming a node for each transfer. Transfers under 1 s old go first, and those for which no node has room wait in the Pool.
+
+### When a Pool sends a transfer again
+
+A transfer without an answer after its timeout is sent through another node, and the first final answer counts. The timeout is twice the median of the recent latencies, at most 1 s and at
+least twice `SilenceTimeout` (250 ms). With round trips above 150 ms, raise `SilenceTimeout`. Resends have a budget, which is not spent while transfers wait for room. Under a lasting overload, an account's new transfers wait behind its old ones.
+
+A Pool leaves a node that is silent or unhealthy, and obeys a 429. It returns the error for an invalid transfer once more than half of its nodes agree and none holds it. An unreachable endpoint
+counts as a node until the network stops listing it, and always with fixed endpoints. The [journal](pool-rules.md) has every rule.

@@ -231,3 +231,124 @@ The two checks that nobody had reviewed match docs/api.md. A transfer that a str
 Run 20 follows later changes to the race's pace. Its slowest transfer came while a fifth received nothing, and was not traced.
 Runs 17 to 20 had eleven cores, against six for runs 11 to 16. Run 17 has run 12's seed, and its slowest transfer after the kill of a fifth took 1,218 ms instead of 2,597.
 The extra cores may account for part of that.
+
+## The figures in detail, at `f21ef4da`
+
+### Every promise, without the audit
+
+`promises.py` uses only the HTTP API and the CLI, with its own client and model of the ledger. It needs Go, the Python packages
+`cryptography`, `orjson` and `uvloop`, and a binary built from the same checkout. It takes about five minutes.
+
+```sh
+scripts/faults/promises.py ./snownet records --seed 7
+scripts/faults/promises.py ./snownet records --stage check    # check records/record.jsonl again
+```
+
+| | |
+| --- | --- |
+| Network | 25 validators with `--proposers 3`. Histories of 8 MiB and a snapshot every 256 blocks make them prune and sync |
+| Clients | 2,000 transfers/s and 3% double-spends, in batches and streams, half of them with references; retries, look-ups, reads, valid and foreign positions and invalid requests at every node; a `replay` of another 1,000 transfers/s |
+| Faults | A fifth paused, killed and cut off; one site cut off; halves; a three-way partition with a full pool and a restart; all killed, twice; a rolling restart; wipe, add and drain; random faults until a dead node is evicted; a fifth on a release with a wrong ledger; a fifth restored from backups; a fifth with damaged or truncated logs; 1% loss everywhere; a fifth on slow links, or cut off in one direction; every archive node killed; two backups; `down` and `up`; `restore` |
+| Checks | 42, of P1 to P5, the API's and the SDK's answers, positions, the archive set, the restored network, the caps and the commands. Latency ends at a confirmed outcome. Each must also detect a falsified copy of the record |
+
+The seed chooses the transfers, the nodes and the random faults; timing still varies. The client is one Python process on a core of its own, and its own
+delay (`max_send_lag_ms`) counts as latency, so run nothing else beside it. [The journal](promise-check.md) lists each promise with its check, and every run.
+
+With `--nodes 20 --rate 300`, [the latest runs](check-of-account-changes.md) had no wrong answer. One with `--signature-budget 5` passed all 42 checks, and one missed the 2 s while its client was 1.7 s late. These earlier runs at the default size passed the 28 that need no `replay`, position, reference, archive outage or backup. Times are in milliseconds, for the conflict-free transfers that P3 covers.
+
+| | `--proposers 1 --seed 2` | `--proposers 3 --seed 1` | `--proposers 3 --seed 3` | `--proposers 3 --seed 4` |
+| --- | --- | --- | --- | --- |
+| Transfers | 461,828 | 498,110 | 500,385 | 504,406 |
+| p50 / p99 | 145 / 416 | 265 / 608 | 261 / 500 | 259 / 473 |
+| Slowest of the whole run | 835 | 1,218 | 1,003 | 1,603 |
+| Slowest with a fifth paused, killed or cut off | 793 | 1,218 | 1,003 | 1,003 |
+| Slowest after a three-way partition | 309 | 1,094 | 896 | 877 |
+| Slowest with a wrong ledger, old disks or damaged logs | 564 | 663 | 530 | 552 |
+| Slowest with loss, slow links or one-way cuts | 835 | 1,112 | 824 | 1,603 |
+
+While a fifth of the nodes have a link fault, the timed transfers enter through the other nodes. The schedule has no power loss, wrong clock,
+wrong signature check or flooding client. The simulator covers all four.
+
+## At four fifths of the capacity
+
+A model that wrote none of the product compared the brief, the earlier docs and the new manual's README, API, access and SDK pages with the checks.
+P1 to P5 are unchanged. The runs above were far below the capacity, and left out the features in this table.
+
+| Promise | Covered by |
+| --- | --- |
+| P1 to P3 for millions of transfers, with verdicts in use | `promises.py --replay-rate`. `check_replay_answers` executes the replay's transfers in its own model; `check_replay_winners`, `check_replay_is_answered`, `check_verdicts_were_used` |
+| A rollout between two builds | The rolling restart now moves to a second build, which takes no verdict of the first |
+| A statement skips no transfer | `check_statement_pages`; in `features.py`, a whole statement from every node |
+| A resumed replay pays each row once | `features.py` kills and resumes a trace every 28 s |
+| A `Payer` pays once, and a follower sees each entry once | A Python and a TypeScript worker on one nonce file, killed every 7 and 8 s |
+| Openings and key replacements; a transfer signs its receiver's opening key | The clients and the model of `account_changes.py`, in `features.py` |
+| A token is needed, outlasts a rotation, and ends with its revocation; roles; rotated files stop working | `feature_check/access.py`, with an interrupted rotation and one beside a dead host |
+| `release push` can be repeated for a host that was down | `features.py` |
+| A history store is repaired | One deleted and one altered object |
+| Not checked | Power loss, S3 stores, a revocation's end of open streams, a host's revocation, eight rotations, proxies, and that a backlog does not delay new transfers of the Go SDK |
+
+### Capacity
+
+All runs have 20 validators on three cores, unless stated. That is over the manual's four a core, and the schedule needs 20. The replay and the recorder
+have a core each. The machine's other cores were busy, and all shared one disk. `--stage benchmark` measures with the recorder's 1,000 transfers/s and its reads running.
+
+| Proposers | `benchmark` alone | Beside the recorder, its rate included |
+| --- | --- | --- |
+| 1 | 38,100/s. Another run gave 15,300/s, because it trusted one failed probe just after the start, which `1803fcbc` fixed | 24,900/s; later 25,900 and 23,700/s |
+| 3 | 13,000/s | 7,730/s |
+
+`features.py` has no benchmark of its own. Its rate is four fifths of the recorder's figure, although its clients differ.
+
+### Runs
+
+**No checked record has a lost or wrong answer, two winners, two chains or a stale read. No run at four fifths of the capacity passed.**
+
+| Run | Commit | Proposers, transfers/s | Result |
+| --- | --- | --- | --- |
+| 21 | `857dfa1e` | 3, 10,400, which is over the capacity beside the recorder | **Failed** (M). 3,000 to 9,000/s after the stalls. The schedule timed out, and the record was not checked |
+| 22 | `857dfa1e` | 1, 19,900 | **Failed** (M), with 33 of 46 checks passed on 8.8 million transfers. 12,000 to 17,000/s after the stalls; `restart`, a wait and `backup` timed out. Six checks had no case. See also P and Q |
+| 23 | `21d06600` | 1, 20,700, `--stalls last` | **Failed** (N). `restart` and `drain` timed out. I stopped it for a newer commit, unchecked |
+| 24 | `21d06600` | 3, 6,200, `--stalls last` | **Failed**, with 42 of 46: both latency checks, `check_minorities_resume` and `check_majorities_continue`. Other jobs used its cores, and the recorder lagged by up to 5.7 s. The whole schedule ran |
+| 25 | `00b26cbe` | 1, 20,700, `--stalls last` | **Failed** (N), with 34 of 46 on 5.5 million transfers. The schedule timed out after the wipe, so seven checks had no case or nothing to falsify. `up` returned while a wiped node was `joining`. See also Q |
+| 26 | `01477f4b` | 1, 10,000, which is two fifths of the capacity, `--stalls last` | **Failed** both latency checks, with 44 of 46 on 4.7 million transfers. The whole schedule ran. 3.7% of the timed transfers were late: up to 5.8 s in the rolling upgrade, and up to 36.7 s after the three-way partition, which I did not trace. Every other fault before the stalls kept the 2 s |
+
+| `features.py` | Commit | Transfers/s | Result |
+| --- | --- | --- | --- |
+| 1 | `6de2a07c` | 5,000 | Stopped by me after no phase had begun in three minutes, probably because `npm install` had no network. An earlier start lacked `orjson` |
+| 2, 3 | `6c26e06e` | 19,000; 8,000 | **Failed** (O), at 1,000 to 5,000/s for minutes. Stopped, unchecked |
+| 4, 5 | `fb79b75f` | 3,000, on 10 validators | The first crashed in the script. The second failed only because it exported a key that its own client had replaced; its slowest transfer took 1,107 ms |
+| 6 | `21d06600` | 18,500, on cores that other jobs used | **Failed** P3, with 466,904 transfers unanswered at the end. Every feature's answers were right, but for a documented `pool_full` that the check did not allow |
+| 7 | `b6e7fe04` | 18,500 | **Failed** P3 from the second phase on, with 493,248 unanswered, and `restart` timed out. Every feature's answers were right |
+| 8 | `b6e7fe04` | 8,000 | **Failed**, unchecked. All phases ran without a collapse, at a p99 of 4.3 s by the rotation beside a dead host. The replay then fell 31 s behind its schedule when another job began on its core, and the script crashed on an unsent row |
+
+In runs 22 and 25, a fifth paused, killed or cut off, and a site cut off, kept P3 at four fifths of the capacity. The slowest transfer took 1,596 and 1,847 ms.
+
+- **M, the system.** Three stalls within 40 s leave about 500,000 transfers unanswered. While further faults follow, the goodput stays below the offered rate, so the backlog never drains.
+  One stall of 5 s at 10,400/s, without the recorder, drained in 7 s. `--stalls last` is a further schedule, and does not replace the default.
+  It waits for the replay's own count of unanswered transfers to fall under a second of the load.
+- **N, the system.** A rolling upgrade alone starts such a backlog. Restarted nodes replay their logs and verify signatures on the cores that the others need. No profile had a single hot spot.
+- **O, the system.** Look-ups of settled nonces, for a resumed replay and for resends, took over half of the CPU time, with a fifth in TLS handshakes between peers. `91360bb1` addresses that. Run 7 has it, and accepted 7,900/s.
+- **P, the recorder.** `pooled_transfers` was 33,151, but it is the sum of two queues and the documented cap is for one. The check now allows twice that cap, as the simulator does.
+  Three streams ended after the heartbeats `catching_up` and `lagging`. My first correction excused any stream that had ever been `catching_up`, which a reviewer refused. It now does so only until the node serves again.
+- **Q, not traced.** An archive node's stream of the whole chain timed out after 100 s. I blamed the recorder, which read twice from that node and no longer does, but run 27 has two such timeouts.
+
+### The repeat on the last code
+
+`3e821e4e`, seed 41, once, with the three runs at the same time on five cores each. The capacity was not measured again. **All three failed.**
+Every final answer, balance and read agreed with the chain.
+
+| Run | Proposers, transfers/s | Result |
+| --- | --- | --- |
+| 27 | 1, 20,700, `--stalls last` | 33 of 46, on 7.0 million transfers, of which 1,463,506 were unanswered at the end. Unlike in runs 22 and 25, the kill of a fifth already began the backlog, and two nodes resumed late after their cut. `restart` and a wait timed out, so six checks had no case or nothing to falsify. Q again. Six streams ended without their answers or a heartbeat that explains it. For the three that I saw, the log shows their starved node `catching_up` for 70 ms |
+| 28 | 3, 6,200, `--stalls last` | 44 of 46, on 3.0 million transfers and the whole schedule. 2.9% of the timed transfers were late: up to 9.6 s in the upgrade, 4.7 s in `add`, 4.3 s with 1% loss, 2.6 s with a fifth that sent nothing, 4.5 s after the halves and 16.3 s after the three-way partition |
+| `features.py` 9 | 1, 18,500 | P3 failed from the second phase on, with 492,006 unanswered, and `restart` timed out. The chain has each row of the trace once, but the last resume left 3,693 of 30,000 without an answer. The other features' checks passed |
+
+So with one proposer the faulty release, old disks, link faults and the archive outage were reached only at two fifths of the capacity, in run 26.
+
+### Three fixes, on real processes
+
+| Fix | Tried | Result |
+| --- | --- | --- |
+| The receiver's key | After a restore gave an index to another owner: the old signed transfer, a swapped and a missing key, the CLI, a trace, its resume, a `Payer`, the new owner taking the old key, and racing openings | Nobody was paid wrongly. `find_accounts` also returned the new owner, and a `Payer` could not repeat a dropped payout. Both were then changed, and not tried again |
+| Logged blocks | A drained node's history deleted, every other copy destroyed, and the first `up` killed | `up` restored heights 1 to 113 from its log, and all 8,000 answers matched |
+| The name claim | A clone with an empty and with a copied directory | It exited within 0.2 s, and the peer that I polled never had its address. Beside a paused original it had the address after 2.4 s, until the resume. Beside a restarting one it won the name |

@@ -39,3 +39,38 @@ A sealed file that mixes two chains frame by frame is served until the scrubber 
 
 A proof covers a segment through its parent links, which only the scrubber checked in a sealed file. An interrupted in-place copy can leave valid frames of two chains there,
 and a test was served the foreign ones. Checking all links at the start would read every header of an archive. So the first read or look-up that a sealed file answers checks that file's headers.
+
+## The rules in detail, at `f21ef4da`
+
+### Ancestry
+
+A node serves, reports and counts as a copy only blocks that hashes prove to be ancestors of its head.
+
+The state holds one hash for each **span** of 1,024 heights, or of one snapshot interval if that is shorter. It also holds the IDs above the last span, and the first block of each epoch.
+A span's hash verifies its **ID list**, which any peer may supply. A block is proven by those IDs, or by the parent link of a proven block.
+
+| A stored block is | The node |
+| --- | --- |
+| Proven | Serves it |
+| Unknown | Keeps and withholds it, lists it in `withheld_ranges` and `warnings`, and asks peers for the ID list. It never prunes it |
+| Refuted | Moves its file to `quarantine/` once the rest of the file is decided, keeps the proven part, and backfills the gap |
+
+A block from a peer needs the same proof. A peer's word that it stores or has searched some heights counts only if its head is a proven ancestor of the node's, or the reverse.
+
+Archive nodes keep every ID list, 27 MB a day. Other nodes keep those of their blocks and of the last 65,536 heights, and up to a million heights at the default retention.
+
+#### Blocks from before the format switch
+
+Spans below the format switch have no hash at first. A node that holds a whole span derives its hash by parent links, and the chain records it.
+That hash is one node's word, so it quarantines nothing, and a node that stores the blocks follows their parent links instead.
+If no peer has a list with that hash, a node follows headers down from the switch, and answers 503 until it has reached the span.
+
+If such a block is lost on every node, nothing proves the blocks below it. Clients get 503 for them until you vouch for the node that stores them:
+
+```sh
+snownet adopt-history n0 1-4096
+```
+
+If that node has drained, an archive node restarts to take its blocks.
+
+This cannot be undone. First make sure that the node's history is not from an abandoned run of the network.

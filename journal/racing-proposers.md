@@ -162,3 +162,20 @@ while an eighth is suspected or silent, or while decisions exceed their target. 
 
 With 1,332 validators and a fifth paused, the slowest transfer took 2,544 ms before the catch-up changes above, 1,560 and 1,743 ms with them, and 1,405, 1,407 and 1,594 ms with the
 suspension as well. The suspension was not run on the network of 315 validators, where two runs of six had failed. Its price is that conflicts do not meet in rival blocks during such a fault.
+
+## The rules in detail, at `f21ef4da`
+
+### Counting in a tree
+
+Votes are counted, not sampled, so a ballot that splits 60 to 40 is as fast as a unanimous one. Each site is divided into groups of about
+1.2·√N validators. A validator sends its durable vote to its group's **aggregator**, which sends the merged set to a **root** in each site.
+A root that has a quorum returns that set, and each aggregator passes it to its group. That is about two datagrams for each validator, and one
+crossing between sites. The roles change with every count.
+
+If a quorum has voted in a height's first ballot and, a round trip later, no child has one, the roots return the leading child instead: the best-ranked one with two thirds of the greatest
+count. Validators that know no lock vote for it in the next ballot. A validator that has no result after a round trip reports to a second aggregator. The sets also travel in answers, so a broken tree costs only
+time. The locks of every block that is not owned are counted in the same way, as the backstop of the pooled test.
+So are all locks in a roster of 6 to 499, where most validators have a waiting client. Up to five validators ask each other at every height.
+
+A height of a race thus takes a Snowball round, a count of the votes, and the test of the locks: about 200 ms between the proposals and the
+first acceptance, at round trips of 30 to 70 ms. The next height's blocks are proposed after 210 ms.

@@ -3,7 +3,7 @@
 ## The problem
 
 Each fault and each remedy for lost data had a test of its own, and the bugs were in their combinations. `internal/verify/dataloss` draws them from a seed, on real
-processes under load. [The fault tests](../docs/fault-tests.md#random-losses-of-data) list its operations and invariants.
+processes under load. [The last section](#random-losses-of-data) lists its operations and invariants.
 
 ## Decisions
 
@@ -51,6 +51,28 @@ The fixed seeds 4 and 13 took 74 s together on two cores, on tmpfs. On a disk th
   That is no loss: they have no outcomes, no pruner counts them as a copy, and the history had released each of those heights with evidence
   (`TestLogBelowTheSnapshotHoldsNoBlockThatThePrunerHasNotReleased`). Keeping the history back until the log is pruned would only raise the least retention by a segment of 8 MiB.
 
+## Two seeds on an overloaded machine
+
+At a load average of 80 to 215, seed 4101 logged no event for 15 minutes, and seed 4110 exceeded the two minutes of a repair. Neither is a hang of the product.
+Both passed unchanged at a load average of about 100, in 111 s and 180 s, which explains nothing.
+
+**4101: the checker fell behind the load.** It walked from a block to the genesis several times for each exchange, and the clients go on while it checks. With little CPU,
+each check took longer than the period that it covered, and the chain grew meanwhile. The original run left no record, so we reproduced the symptom by stopping only the
+test's process for 44 of every 50 ms. One run each, side by side:
+
+| `findAncestor` | Step 3, which runs only `status` | The seed | CPU time in `checkInvariants` |
+| --- | --- | --- | --- |
+| A walk over the parents | 386 s, and it ended only after the throttling did | Not finished after 635 s | 70 s. `findAncestor` took 65 s in all |
+| With skip pointers | 41 s | Passed in 331 s | 4.6 s |
+
+The results of the search are the same, which a test checks against the walk. The transcript now marks the verification of answers.
+
+**4110: a long repair, and the checker's time counts.** Its transcript shows no wait without progress. The repair needs a 20 s stall, three calls of `recover` and two of `restart --resync`,
+because each flag is passed only after a refusal. Of the 135 s until the last remedy had succeeded, those commands and `up --adopt` took 72 s, the stall 18 s,
+and the test's checks and calls of `status` between them about 45 s. The same remedies took 55 s in the rerun. The limit is unchanged, so a machine that is as overloaded can still exceed it.
+
+With the skip pointers, seeds 4102 to 4113 passed, four at a time on four shared cores, in 55 to 289 s.
+
 ## Planted bugs
 
 | Bug | Missed by | Caught by |
@@ -66,3 +88,38 @@ The test now prints what each seed has exercised. The fixed seeds are the two th
 ## Not covered
 
 Partitions, power loss, full disks, faulty releases, validators that were started by hand, `--archive 0`, two operators, migrated chains, and a restored network beside its running original.
+
+## The rules in detail, at `f21ef4da`
+
+### Random losses of data
+
+`internal/verify/dataloss` is a Go test. It operates three to six validators through the command line, with or without agents, under up to 2,000 transfers/s.
+Histories of 4 MiB and a snapshot every 24 blocks make them prune, and the first operation waits until one has. While no archive node runs, a burst exceeds that retention again.
+
+```sh
+go test ./internal/verify/dataloss                                                        # the fixed seeds
+go test ./internal/verify/dataloss -timeout 1h -parallel 4 -seed 100 -seeds 40 -steps 12  # more
+```
+
+A seed draws the operations, their nodes and their variants. Timing still varies. A failure prints the seed, every command and fault, and the
+command line that repeats them. `-artifacts` keeps a failed seed's disks and logs, and `-binary` tests another build.
+
+| Kind | Operations |
+| --- | --- |
+| Commands | `backup`, `restore` with another node count, `drain`, `restart --resync`, `add`, `host remove`, `up --adopt` |
+| Processes | Any number of nodes are killed. An agent is killed, with or without its nodes |
+| Disks | A wipe. A history segment is overwritten, truncated or deleted. A data directory or a subdirectory disappears and returns, or an old copy replaces it. A host is reinstalled |
+| Loss of a quorum | At least half of the disks go, often with answers that the others lack. After `recover`, they may return with that abandoned branch |
+| Repair | The faults end, and the test follows `status` and the commands' refusals. It passes `--keep`, `--destroyed` or `--force` only after a refusal |
+
+Faults overlap until the next repair, and every run ends with one. The checker builds its own tree of all branches from the nodes' files, and shares only the decoders with the product.
+
+| Invariant | Check |
+| --- | --- |
+| 1. Every answer is from the serving head's chain | Each served block, outcome, 404 and balance matches the tree at its position, which is an ancestor of that node's head. A confirmed one is also on the network's branch |
+| 2. Nothing unforced removes a last copy | Between two faults, each accepted block of any branch stays in some history, log or quarantine. Without `--keep`, `recover` drops no block that extends its chain on a readable disk |
+| 3. Exactly the lost answers are reported | A request with an earlier answer's position gets `chain_replaced` if the chain lacks that block, and otherwise the same outcome. Only discarded heights are `pruned` |
+| 4. The remedies bring the network back | Within two minutes every node votes, and every height is served or discarded. The test discards no height that a readable history holds, or a drained node's log above its snapshot |
+
+Invariant 2 has three exceptions. Nodes may prune for 3 s on the word of an archive node that has just lost its disk, and for any time if its copy was silently damaged.
+A log's copies of its newest snapshot's ancestors count as deleted already. A quarantined block of an abandoned branch may be deleted with its host.

@@ -43,3 +43,86 @@ Their tests now require the report. A gate that waits for a witness of every quo
 - `--destroyed` with a reinstalled host could not be repeated: once its instances were on record, the argument meant the current ones, and was refused. It now has no effect.
 - Two halves of a fork that end at one height never become `diverged`, since neither is a quorum and neither fetches a block from the other. They stall, and `status` only said that no block was accepted. It now compares their block IDs.
 - An audit after a recovery under load can end `unchecked`. P1 and P2 pass, but without `--follow` P3 cannot tell whether 80% of the roster was up while transfers were late.
+
+## The rules in detail, at `f21ef4da`
+
+### Recover from the loss of disks
+
+First bring back every host that you can, and start the validators that you run by hand. Then:
+
+```
+snownet recover                                       # prints its plan and asks; --yes skips the prompt
+snownet recover --destroyed host7 host8 --release v1  # with hosts that are gone, and several releases
+```
+
+1. It stops every node, and reads each disk, also those of drained nodes and the copies on replaced machines (`NAME@HOST`).
+2. It proves that the disks hold one chain, or asks you to choose a branch. It collects that chain from all disks, from
+   `quarantine/`, and from validators that still run. To find those, it may run up to 16 nodes for a few seconds.
+3. It extends the chain by the highest lock, or else the highest vote, at each further height. It stops before an invalid block.
+4. It states the **last kept height**, and asks. A transfer above that height is gone, even if a client was told `accepted`.
+5. It records the epoch beside each reachable node's marks, after which that node neither votes nor serves in an earlier one.
+   The hosts also store it for other operators' directories.
+6. If an old validator may still run, it waits up to 6 s, until that one's answers are unconfirmed. It appends the epoch's first block to each survivor's log,
+   and starts the network. An archive node then gets the older blocks that only a
+   drained node holds.
+
+| Node | Afterwards |
+| --- | --- |
+| On the kept chain, and at most 256 blocks behind | A survivor. Its blocks above a gap that no disk can fill move to `quarantine/` |
+| Empty, or further behind | Catches up and joins by itself |
+| Has accepted a block that the kept chain lacks | Is `diverged`, and keeps its data. That ends with `restart --resync --force`, or if a later recovery keeps its chain |
+
+If a quorum is serving, `recover` changes nothing. If a quorum's disks are intact, it only restarts the network. A disk is not intact if a peer remembers
+votes that it lacks. `--force` begins an epoch in both cases, and overrides no refusal. If every disk is readable and empty, it starts from the genesis.
+
+Your confirmation also acknowledges the loss in this directory. Other directories and clients that had a dropped answer get `chain_replaced`. A dropped opening's index is assigned again.
+
+After an interruption, run the same command again. One `recover` at a time runs in a directory, and `snownet down` cancels it.
+
+An epoch's number is the Unix time of its recovery, in seconds, so two recoveries from one backup differ. If the clock is behind a known epoch, or past
+the year 2097, the number is up to 4,096 above the greatest known one.
+
+### Choose a branch
+
+After a restore from disk images, or beside a `diverged` node, the disks can hold several chains. Each may have answered clients, so `recover` never
+prefers one for its epoch, length or time. It lists them, and leaves the nodes stopped:
+
+```
+refused, because the nodes hold different chains. Each of these branches may hold accepted transfers that the others lack:
+  7ab14de1…  height 2210, epoch 1799509230, on n6
+  184e8221…  height 1875, epoch 0, on n0 n1
+```
+
+Pass the whole ID of one as `--keep BLOCK_ID`. The nodes on the other branches keep their data.
+
+| A head that is found | Needs `--keep` if |
+| --- | --- |
+| On an active node | It is not a proven ancestor of the highest head, or that node has diverged within its epoch |
+| On a drained node or a copy | It is proven to be on another chain, or it is unproven and above every active node |
+| Above a gap on a disk, or on a validator that no host can stop | It is proven to be on another chain |
+| On a node named with `--destroyed` | Never. Its blocks are kept only if they are proven to continue the chain |
+
+The proof is the chain's ancestry, so a pruned disk proves the head of one that is far behind, as long as it has that height's
+ID list. An archive node keeps them all. If only a drained node holds the branch that you keep,
+one active node must be empty or on that branch: `snownet fault wipe` empties one.
+
+### Give up hosts and disks
+
+A validator whose key is on no readable disk may return, and continue the old epoch. That includes a silent host, an unmounted, missing or unreadable data
+directory, and one that `up` has replaced without erasing it. Only `fault wipe` and `restart --resync` prove that a key is gone.
+
+`recover` refuses if those validators could be a quorum: of the roster, of the roster without the survivors, whom they may have evicted, or of a later epoch
+that no readable disk has. It also refuses if one still serves, if one has blocks that the survivors cannot copy, if a host fails during the command, or if a disk is unreadable only because it is full or has another label.
+Bring them back, or declare them lost:
+
+| `--destroyed` with | Declares lost |
+| --- | --- |
+| A silent host | The data directories of its nodes. That machine must never run again |
+| A reinstalled host, or a node that was created again | The data directories that it had before. This is recorded for later recoveries, from any directory. Only `fault wipe` gives up its present one |
+| A node that does not run | Its data directory. The node is no survivor, but the blocks that can be read are kept. If the directory is unavailable, `up --adopt` starts the node again |
+
+Named nodes whose hosts cannot write the record of step 5 must be no quorum. Otherwise make their disks writable, wipe them, or shut those machines down.
+If the last archive node is lost, a survivor gets its role.
+
+No host can read the disk of a validator that was started by hand. So each must answer at its recorded address, or be named with `--destroyed`. `recover` knows
+them from the last roster that a command read, from the survivors' rosters and address books, and from a sample of the roster beside each node's marks.

@@ -159,3 +159,54 @@ after a short fault's phase. The due time has neither problem.
 
 With the fee of docs/rules.md at 500 transfers/s: the right release exits 0, one that charges 100 exits 1, and without the declaration the right
 one exits 3. One that credits the fee without debiting it exits 1 even then, by the supply.
+
+## The rules in detail, at `f21ef4da`
+
+### What a run checks
+
+| Check | Fails if |
+| --- | --- |
+| P1 to P5, and the load | The audit finds a violation. A transfer gets a wrong answer, or none |
+| Each release | It fails a conformance check, or omits a required exercise |
+| Each limit and step | A limit is exceeded. A step fails or times out |
+| The nodes | One diverges, exits by itself, logs an error, loses its key or membership without a cause, or does not serve within a minute of the end |
+| Their disks | A node restarts below a height that it had accepted, or keeps over five snapshots. An archive node prunes, or stops backfilling |
+
+A failed run ends with one line for each problem, the earliest first, and with the command that repeats it. A delay is dated when the
+slow transfer's answer was due. The worst phase is the one in which that was so for the slowest.
+
+| Output | Holds |
+| --- | --- |
+| `report.html` | The problems, checks, phases and charts, in one file that makes no request |
+| `junit.xml` | A test case for each check. Missing evidence is an error |
+| `run.json` | Everything, with findings. `--json` prints it |
+| `results.csv` | Every transfer's answer, about 150 bytes each |
+| `logs/` | The output of commands. Unless the run passed, the last 2,000 lines of up to 20 nodes |
+
+### Exercises
+
+The report lists what each release was seen to do. `require: {candidate: all}`, or a list, fails a run in which it did not.
+
+| Exercise | A node of the release |
+| --- | --- |
+| `run_beside_other_release`, `propose_blocks` | Voted beside another release; proposed a block |
+| `write_snapshot`, `restore_snapshot`, `restore_other_release_snapshot` | Stored a snapshot; started from its own release's; from another's |
+| `recover_from_crash` | Loaded its state after a `kill` |
+| `use_state_sync`, `serve_state_sync` | Downloaded a snapshot; served one while every node ran this release |
+| `backfill_history`, `prune_history` | Fetched older blocks; deleted its oldest |
+| `join_roster`, `leave_roster` | Began to vote; was drained |
+
+### Comparing two runs
+
+`snownet compare RUN_A RUN_B [--html FILE]` matches phases by name, and finds large changes of latency. It exits 1 if a check fails only in B or a metric regresses.
+It exits 3 if the runs differ in more than binaries, seed and machine, or if a rise is not persistent. Run both on an idle machine.
+
+| Metric | Regresses if it rises persistently by |
+| --- | --- |
+| p50 | 20% and 10 ms |
+| p99 | 20% and 50 ms |
+| CPU | 50% and 0.05 cores |
+| Memory | 50% and 32 MiB |
+
+`--threshold 0.1` halves the percentages. A phase under 20 s gets 1.5 times them, and one under 5 s is not judged.
+The [journal](rehearsals.md) has the exact rules and the measurements.

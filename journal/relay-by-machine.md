@@ -87,3 +87,58 @@ streams 5%, the scheduler 4% and the collector 1%. Reading `/proc/stat` is 1.7% 
 
 - Rivals in a race travel whole, through one tree, to keep their deltas.
 - After an idle time, TCP's slow start should delay the first large chunks between sites at an MTU of 1,500. That was not measured.
+
+## The rules in detail, at `f21ef4da`
+
+### The relay
+
+A block enters each machine through its **gateway**, the first live validator there, which passes it to the others over loopback. The proposer hands a chunk to one **root** in its
+own site, and a whole block to two. Each root passes it to one root of every other site. A root splits its site's machines into ranges, and gives each to a **delegate**, which does the same with its own.
+Ranges travel with the block, so validators need not agree on who is live.
+
+| Block | Travels as | Trees | Machines that one node sends to |
+| --- | --- | --- | --- |
+| Up to 64 KiB, or a rival in a race | One message, or a delta | One | About 7 at most |
+| Larger | 2 to 4 **chunks**; above 512 KiB, a multiple of eight of up to 128 KiB | Up to eight, with different roots and delegates. | About 13 at most |
+
+A node passes on each chunk as it arrives, before the block is complete or verified. It checks the chunk's CRC-32C first, and the joined block against the header's SHA-256.
+After either mismatch the block is missing, never invalid.
+
+| Event | Response |
+| --- | --- |
+| A root or delegate does not acknowledge in time | Another machine gets its range. It is a distant one, since consecutive machines often fail together |
+| A gateway does not | The next validator of its machine gets the piece, and the following ones |
+| A root is slow | A further machine gets its assignment too, for 3 s. That of a notice or of a takeover's first block always does |
+| A node's own last three hops went unacknowledged, for blocks that no delegate acknowledged | It refuses ranges, and its sender gives them to the next machine |
+| Two peers report damaged chunks from a node | For 10 s it refuses to relay chunks, and sends its own blocks whole |
+| A peer names a block that the node lacks | It fetches the missing chunks. A gateway asks first and passes them on, and the others wait twice as long |
+| A machine with high load is late | It gets no second copy, and fetches nothing while the relay still brings it earlier blocks |
+| A machine has published high load within 10 s | Machines with less load become roots and delegates first. One that relays already goes on until its load is full |
+| A machine has the proposer, a collector or an archive | It is no delegate, and an archive's is no root |
+
+#### Load
+
+Twice a second, a validator reads from `/proc/stat` how long the processors that it may use were not idle, which includes other processes and the hypervisor. Its heartbeats carry
+the class: low, medium from 55%, high from 75%, or full from 90%. On other systems than Linux it is always low.
+
+### Explaining slow blocks
+
+```sh
+snownet explain --heights 1200-1300   # one line for each block, and the machines that delayed them most
+snownet explain --heights 1234        # every hop from the proposer to one validator's lock
+snownet explain --heights 1200-1300 --json --all-nodes   # also each validator's own times
+```
+
+Each validator remembers, for the last 4,096 blocks that its process accepted, who sent each piece and when, and when it verified, locked, decided and accepted
+the block. `explain` follows each validator's last piece back to the proposer, and charges every step to a machine:
+
+| Step | Lasts | Machine |
+| --- | --- | --- |
+| `forward` | From a piece's arrival, or from the start of building, until its write begins or has to wait for the receiver | The sender's |
+| `receive` | From then until the receiver handles it, less the fastest hop between the two sites | The receiver's |
+| `fetch` | From the holder's receipt until it answers a fetch, because the relay was late | The receiver's |
+| `verify` | Until the block is decoded, verified and executed, which includes any wait for its parent | The validator's own |
+| `sync` | Until its lock is on disk | The validator's own |
+
+A single block's path is that of the validator whose lock came after four fifths of the others. Times are on wall clocks, so a clock that is ahead moves time
+from its machine's senders and receivers to that machine's `receive`.

@@ -108,5 +108,64 @@ the change gains on a slow machine.
 | 10% more CPU | 9.9 9.6 9.1 8.7 9.7 10.4 9.6 10.0 10.5 9.8 | 1.2 to 2.7 |
 | Leak, bytes | 62 67 62 67 63 67 66 60 67 68 | 4 to 12 |
 
+**The shared Xeon at a load average of about 100 on 32 cores**, two runs of each. The slower candidate failed with +12.4 and +10.1, and the leak with 68 and 65 bytes. One rebuild passed. The other
+ended with exit status 3 after two rounds, with half-widths of 10 points and 137 bytes. Its last period had a snapshot; whether that or the load widened the intervals is not known.
+
 **Above the signature budget** (12 validators, a budget of 500/s, on the loaded Xeon, before that change): rebuilds -1.0 ± 2.8 and -0.5 ± 5.2, which pass, and the
 slower candidate +8.5 ± 2.1 and +9.1 ± 2.8, which fail. No run had more than 12 validators.
+
+## The trials at `853cece5`
+
+`scripts/measure_canary.py` ran ten trials of each candidate, eight at a time on three Zen 5 cores each. All 30 verdicts were right, after 44 to 51 s. The planted 10% of CPU measured 9.1 to 11.7%,
+the leak of 64 bytes 64.7 to 70.7, and the rebuild -0.8 to +1.2% of CPU. Of six earlier trials at a load average of 100, one rebuild was inconclusive.
+
+## The rules in detail, at `f21ef4da`
+
+### The step
+
+```yaml
+- compare: {baseline: default, candidate: v2, max_increase: {cpu: 5%, sent: 25%}, max_rounds: 3}
+  for: 20s
+  timeout: 150s
+```
+
+A **round** restarts half of each host's and site's validators on each release, and measures for half of `for`. Then the halves exchange releases and
+are measured again, so each validator is compared with itself. The cost of moving roles, such as the proposer's, is fitted and removed.
+
+Another round follows while the result is inconclusive, within `max_rounds` and `timeout`. The 95% holds for all rounds together.
+The releases stay mixed afterwards.
+
+| Key of `max_increase` | Measures, for the mean validator | Default |
+| --- | --- | --- |
+| `cpu` | CPU time per accepted transfer | `5%` |
+| `heap_growth` | Growth of the live heap per accepted transfer, beyond the baseline's | `24B` |
+| `allocated`, `sent`, `written` | Bytes allocated, sent to peers and written to disk, per accepted transfer | Only shown |
+| `verification` | CPU time per signature of a peer that it checked | Only shown |
+
+A defect in one role is divided among all validators: 64 bytes leaked only by a transfer's entry node count as 6 of ten. Above the
+signature budget the validators' loads differ more, so use more of them. Rehearse a slow leak with a longer `for`, up to 20 minutes.
+
+### Why it differs
+
+For an increase of CPU time, heap or allocations, the report names up to five functions, each with the libraries that it calls. For their callers, use the saved profiles:
+
+```sh
+cd runs/canary-*/profiles/step-1
+go tool pprof -diff_base release-default-cpu.pprof release-candidate-cpu.pprof
+```
+
+A validator whose result for a block differs from the proposer's names the first difference in its log, in `status` and in the report:
+
+```
+the first difference is at account 9242, in transfer 19 of block 74 (56 from account 9242 to account 8, nonce 0; ID 6b0b…):
+on n6 (release candidate) it is accepted and the balance is 999999945, but on n3 (release default) it is accepted and the balance is 999999944
+```
+
+That needs the proposer's process, which remembers the last 120,000 transfers that it proposed, in up to 1,024 blocks.
+
+These commands work on any running network, such as one that `--keep-on-failure` left:
+
+| Command | Gives |
+| --- | --- |
+| `profile SELECTOR [--cpu 10s] [--heap] [--output DIR]` | A profile of each node, and their sum for each release. It needs an operator's credential, and no port or restart |
+| `logs SELECTOR --merge --since 2m` | One timeline, by the hosts' clocks. Standard error has the time of its last write |

@@ -59,3 +59,37 @@ that change all passed too, in 91 to 110 s.
 `compare` knew six settings, and passed runs that differed in any other. A run now records every setting of its network, load, steps and
 limits as text, and any difference gives exit status 3. Runs of release 1 lack that record. Guessing from their phase names would have kept
 the old bug for `proposers` and for traces, so they are shown and not judged.
+
+## The rules in detail, at `f21ef4da`
+
+### The checks
+
+| Check | Sends |
+| --- | --- |
+| `account_changes` | An opening and its retry, a key replacement, and transfers with the old and the new key |
+| `exact_balance` | The balance plus 1, the balance, and then 1 and 0 from the empty account |
+| `amounts` | 0, 1, and the amounts around each power of two that the balance covers |
+| `self_transfer`, `overdraft`, `double_spend` | Transfers to the sender; amounts up to 2^64-1, and a rival for their nonces; two transfers of over half the balance |
+| `retry`, `nonce_conflict` | One transfer several times, also within a batch; transfers that share a nonce, and look-ups of the losers |
+| `reference` | Transfers that differ only in their reference, their look-ups and their blocks |
+| `nonce_order` | Nonces that open the four guaranteed gaps, and then fill them from both ends |
+| `borrowed_gaps` | Nonces that open 32 gaps. It also fails if thousands of other accounts have borrowed all that they can |
+| `bad_signature`, `bad_signature_in_batch` | Fourteen kinds of wrong signature, alone and in a stream, before and after the genuine transfer; one at each of five indexes of a batch |
+| `malformed_transfer`, `malformed_request`, `unknown_account` | Invalid and ambiguous JSON, overflows, wrong paths and parameters, and the first index past the accounts |
+| `request_limits` | A batch, a body and a page at their limits, and one past them |
+| `account_reads`, `min_height`, `blocks`, `node_information`, `roster` | Each read, compared with the transfers just made, the genesis and the status |
+| `position` | Reads, a block stream and a submission with an answer's position, and with that of another chain; unknown and empty parameters |
+| `transfer_stream` | Valid, invalid, blank and repeated lines |
+| `history` | Look-ups, repetitions, rivals and the blocks of transfers that other nodes answered earlier, three old blocks, and a nonce in a gap that stays open from node to node |
+
+In a rehearsal, `history` therefore asks each new process for answers from before its restart, snapshot or state sync.
+
+### Limits
+
+- A check that moves money is skipped if its accounts have less than 16, or under a rule version above 2, whose ledger this
+  program does not know. The checks of signatures, nonces and input still run.
+- `history` is unchecked, and does not fail, if it gets no answer while an archive node is down or has a link fault. If no archive node stores every block, that also applies to any other node, and to a backfill.
+- A check is unchecked if it fails after another client has paid from its accounts to a third one, or has changed a balance that it compares. That payment stays where it went.
+- They never call `POST /v1/drain` or `POST /v1/archives`, because a node that failed that check would change the network.
+- The checks cannot reach what only a faulty peer would send, such as a block with a bad signature, or what only a power cut shows. The
+  simulator covers those.

@@ -46,3 +46,18 @@ A change that replaces a span's hash would cost less. It was rejected because an
 
 I had guessed that the backlog's blocks delayed the new transfers, and the fourth row refutes that. In the third, the nodes accepted blocks 0.4 s after the heal, and the generator read those answers up to 5 s later.
 It gets a 43rd of the saturated cores, and needs a tenth of a core for its signatures alone.
+
+## A second reading of these arguments
+
+A model compared each open entry with its argument, on paper. The first heading claims more than the entries show.
+
+| Known issue | Is it shown to be beyond the hardware or any safe protocol? |
+| --- | --- |
+| copy-with-wiped-node, lost-manifest-blocks-kept-nonces | Yes. The information that would tell the two cases apart is lost |
+| disk-loss-during-roster-change | Only with two lost keys of three, where that is the case for `recover`. Not for a second validator that loses its disk while it joins, for which a safe rule is known, nor for an old disk that abstains |
+| lost-key-beside-stopped-fifth | Only for quorums that are fixed by the roster. [Its entry](bugs/bug-disk-loss-during-roster-change.md) rejects three rules, and says that it proves no impossibility |
+| confirmed-false-epoch | Only for today's messages. If `recover` signed each epoch with a key that no validator holds, a faulty release could state none |
+| false-claim-outlasts-restart | Only for today's messages. If each claim carried its receipt, no reply could be missing. That costs the receipt's bytes in every answer |
+| backed-forgery-beside-lost-key | No. It is outside P3's 80%, and the fix changes the ballot rule |
+| distant-site-resumes-late | Only from a round trip of 250 ms on. Below that a combined call would save two of seven round trips |
+| late-on-saturated-cores | Only under a load above the capacity. [A slow fifth that includes the proposer](degraded-links.md#the-first-second) misses 2 s with CPU to spare. The heal at 14 validators a core was measured with a starved generator, so its cause is not separated |

@@ -75,6 +75,29 @@ transfer took 1,033 to 1,742 ms, and the p99 was 796, 882 and **1,198 ms**. Tran
 
 Imports alone made the tail worse: each one made the node look current, so clients came, and waited for the next. With that fixed, the gain in lag is within the noise of these runs.
 
+## An upgrade at 30,000 transfers/s
+
+On 600 validators with 10,000,000 accounts, an upgrade had p50/p99/slowest of 556/1,860/4,298 ms. Its first two batches stalled the chain for over a second each, and the later ones kept the p99 near 1 s.
+
+- **The first batches held only gateways.** "One node of each host first" took each host's first validator, through which blocks enter its machine. So 89 of 150 gateways stopped at once, and then the rest.
+- **Starts move the roots.** A start saturates its machine, which the trees then avoid for 10 s. In the traces of the later batches, the hop between sites often took 230 to 420 ms instead of 25 to 35. That fits a new stream's handshakes.
+
+`sim load --nodes 408 --rate 30000 --cost-scale 0.5 --warm-up 1500ms --fault rolling-upgrade --fault-at 0s --fault-for 11s --duration 11s` restarts two batches. With 600 validators and the old order, it gave 558/2,279/2,974.
+Each cell is one seed's p99/slowest in ms. The fault now has the chosen variant.
+
+| Variant | Seeds 1 to 3 | Verdict |
+| --- | --- | --- |
+| The old order, 15% | 1,676/2,279, 2,614/3,605 | |
+| No proposer, first backup or collector in a batch | 2,609/3,355 | No gain |
+| The same, and a start does not count as load | 1,597/3,540 | No gain |
+| The old order, 5% | 863/1,116 | Three times as many batches |
+| Consecutive hosts begin with different validators, 15% | 854/1,376, 966/1,684, 864/1,672 | Chosen up to the signature budget |
+| That, without those roles | 741/1,032 | One seed. Not built, since the roles must restart at some time |
+| That order, and a start does not count as load (seeds 2 and 3) | 940/1,345, 1,008/1,481 | No clear gain, so a start at a lower priority was not built |
+| **That order, 7.5%** | 693/1,262, 732/983, 640/823 | Chosen above the signature budget. It takes about twice as long |
+
+I had expected the roles or the verdicts of two builds to be the cause.
+
 ## Rejected
 
 | Option | Why not |
@@ -93,3 +116,71 @@ never ends for a distant site, whose every import takes longer than the threshol
 
 Each restart also replaces a record of the address book, and a bucket with a replaced record used to be sent whole. With 2,000 simulated nodes, a batch cost every node 629 packets. Replies now hold
 mostly the records of the last 2 s: 157 packets, and the same time to converge.
+
+## The rules in detail, at `f21ef4da`
+
+### Releases
+
+A release is a named copy of a snownet binary. `up` copies its own binary as `default`, so
+rebuilding snownet does not change an existing network. To start on another binary, run `release add`
+before `up --release NAME`; if no release was added, `up` gives that name to its own binary.
+
+```sh
+snownet release add v2 ./snownet-v2
+snownet restart --all --to-release v2                          # upgrade
+snownet restart --release v2 --to-release default              # roll back
+```
+
+`restart` works in batches of `--batch` nodes, spread over the hosts: nodes that do not vote first, archive nodes in the last batches.
+The default is 15% of the network less the nodes that are down, and at least 10%.
+
+1. A batch begins only if the other nodes are a quorum and, if there are several archive nodes, one of them keeps serving.
+   A roster of one or two stalls instead.
+2. It ends when its nodes vote and serve. Batches of ten or more overlap instead: nodes that still start count against `--batch`, and the next batch takes
+   the rest. That excludes a rollback and `--resync`. A release's first batch waits for four fifths of its nodes.
+   At the end, nodes that accept blocks but have not caught up after 10 s are only named in a warning, if they are one or at most 1%.
+3. With `--to-release`, the batch must then accept a new block. The first batch, and any of over 15% of the nodes, waits for 34.
+   A command that finds nodes on the release already checks those before it stops a voter.
+4. It stops with exit status 1 if a node on the new release is `diverged` or has exited, if the releases disagree, or if the new nodes accept no
+   block for 30 s. It also stops if a quorum runs the new release and nodes on the old one diverge.
+5. It stops if a node on another release reports an invalid block from one on the new release. Until those nodes are rolled back, only `--force` continues.
+   `add --release` and `up --to-release` refuse that release too, and a plain `add` or `churn` chooses another.
+
+With `--all` or `--release` as its only selector, a rollout also covers the nodes that join while it runs: `add` and `churn` give them
+the new release, and the rollout ends when no member is left on the old one. A second such rollout to another release is refused.
+
+A ledger bug shows only when transfers trigger it, so upgrade under load. A minority on a faulty release becomes `diverged`, and serves
+again once it is rolled back. If neither side is a quorum, the chain stalls and `status` names the disagreement. The rollback then
+restarts its nodes together, without `--force`. Any other change of release needs `--force`, because it lets that release decide the disputed block.
+A disagreement shows only while the nodes run, so stopped nodes with several releases first start on their own, and must accept a block before any of them changes its release.
+Only a rollback or `--force` skips that. The check starts every stopped node, selected or not.
+A rollback is a move to a release that a quorum ran earlier and that was not itself rolled back. Each directory records those whenever it changes a release.
+While the nodes have several releases, only voting nodes count towards that quorum and towards the default release of `add`.
+
+`--resync` deletes each node's key, log and snapshots, so that it syncs from its peers. It keeps `history/`. It is refused unless the other nodes are a quorum, hold every
+block that the node has, and have its last block in their chain. `--force` skips these checks, and moves a forked node's history to `quarantine/`.
+
+An archive node is resynced only after another one has been verified.
+
+## A notice that came after the stop
+
+**Problem.** An upgrade of 600 validators at 30,000/s had its worst seconds, of up to 4.3 s, just as its first two batches stopped. Those held the first validator of each machine, and so every gateway and root of the relay.
+
+A stopping node kept its heartbeat still for 700 ms. But a suspicion needs 60 queries, and with staggered rounds a validator sends 25 to 40 a second while all are answered. In the simulator the median validator suspected the batch 1.5 s after its notice.
+So the batch stopped with all its roles, blocks took 600 ms to spread, and the healthy proposer was demoted.
+
+| Option | Verdict |
+| --- | --- |
+| A notice of 2 s | Each batch takes 1.3 s longer, and a larger roster needs more |
+| More queries | Nothing tells the peers when to send them |
+| A message to every validator | 2,000 datagrams from each of 300 nodes |
+| **One last beat with the [degraded flag](degraded-links.md)** | Chosen. It spreads like any beat, and changes no format. The node still gets the blocks that answer its clients. Where peers ignore the flags, the silence that follows works as before |
+
+504 simulated validators at 30,000/s and cost 0.6, of which 15% stop, each the first of its machine. Those machines then run 1.5 times slower.
+
+| Seeds 1 and 2 | Before | After |
+| --- | --- | --- |
+| Until the median validator avoids the whole batch (seed 1) | 1.5 s | Under 0.4 s |
+| Slowest transfer, ms | 2,368 and 2,638 | 1,262 and 741 |
+| Transfers over 1 s | 32,122 and 32,211 | 652 and 0 |
+| The proposer is demoted | In both | In neither |

@@ -118,3 +118,28 @@ Each row is one run on three cores. No run accepted a forgery: the victim's bala
 | 5 of 13, at random | 1,089/3,826/6,900 | P2 was reported for a forgery in a rejected block, a defect of `audit` that is fixed |
 | 5 of 25, always | 943/2,085/3,473 | P3 missed; the lines of P1 and P2 were not recorded |
 | 5 of 25, at random | 742/1,694/2,344 | P3 missed; the lines of P1 and P2 were not recorded |
+
+## The rules in detail, at `f21ef4da`
+
+### Slow verifiers
+
+A collector prefers verifiers on machines with spare CPU and no other heavy role. It keeps them, so that their streams stay open. It replaces one that refuses a batch or is late by the measured round trip and delay, and
+avoids that machine for up to 3.2 s. It asks at most six validators of a build about one batch. After 400 ms, or 1 s in a saturated network, the batch leaves with the verdicts that it has.
+The proposer verifies such a batch, and adds its own verdict. If it still has under three, the proposer gathers verdicts itself before it puts the transfers
+in a block, so a slow collector does not make every validator verify. Batches that arrive without any verdict, as after a takeover or a sudden
+rise of the load, get the same treatment once they exceed the budget.
+
+### Rollouts
+
+A collector gathers three verdicts for each build that has at least five live validators on three machines, for up to four builds. So both releases of a
+rolling upgrade divide their own work, and so do two kinds of processors. A smaller group, such as a lone canary, verifies everything and may lag.
+
+A batch waits at most 150 ms for a build with under a fifth of the roster. If that is late, it is not asked for a while.
+
+### Backing or reporting
+
+On one build, in either mode, a validator either backs a block or reports one of its signatures invalid, never both. It syncs that choice before any peer hears of it.
+Otherwise a forgery that is found late could void a block that a quorum has locked, and the chain would fork.
+
+A validator that has backed a block and finds it invalid after a restart keeps silent about it. If the others are too few to
+void the block, the chain stalls until that validator restarts on another build.

@@ -67,3 +67,57 @@ The unit costs were fitted on machines that lost time too, so the median's 5% no
 The sync of the log's end is charged half of a commit's CPU and disk time. That too is a guess, between the [0 to 0.9 ms a block](bugs/bug-ambiguous-log-end.md) measured on one large machine and a whole commit.
 
 The simulator used to send each transfer to a random validator, while the SDK sends runs to two. That decides how many validators pool tallies, so both are now modelled.
+
+## The rules in detail, at `f21ef4da`
+
+### Load on simulated machines
+
+Validators share one-core machines in three sites with round trips of 30, 50 and 70 ms. A machine's processes take turns, and each piece of work delays what
+follows it. The fastest machine is twice as fast as the slowest. A validator reads its socket once in `--receive-interval`, and the socket drops datagrams beyond 192.
+
+| Work | Time on the median machine |
+| --- | --- |
+| Sending a datagram; receiving one | 85 µs; 60 µs |
+| Sending or receiving a stream message | 200 µs, and 10 ns a byte |
+| Waking a process; one step of its engine | 150 µs; 20 µs |
+| A signature in a batch; a client's transfer; executing a transfer | 4 µs; 30 µs; 1 µs |
+| A sync of the log; the second one, of its end | 1.1 ms, and 3 ns for each byte written; 0.55 ms. The disk then takes 1.5 to 9 ms for both. |
+| Any of these while other processes wait for the core | 1.35 times as much |
+
+`--cost-scale` multiplies all of them. The bulk download of blocks and snapshots, TCP's congestion control, and memory are not modelled.
+
+The hypervisor preempts a working machine in slices of about 3 ms. It takes 5% from the median machine, 25% at the 95th percentile and 43% at the 99th, and
+each machine's share changes about every 30 s. `--steal=false` turns that off, and `snownet sim --steal` adds it to a family.
+
+The clients send Zipf-distributed transfers with 3% double-spends, and follow the SDK's rules for refusals and resends.
+Like `replay`, each site has one pool, which sends up to 128 transfers to two validators before it moves on. `--spread-clients` sends each to a random
+validator instead, so that many more of them have a waiting client.
+
+The command prints the latencies, the engines' stage times, the machines' CPU by kind of work, the traffic of one validator, and the sums of the engines' counters.
+`--timeline` adds a row for each second. The run uses every core, and its result does not depend on their number.
+On eight cores, 5 s of 1,332 validators at 5,000 transfers/s take 20 s, and 2 s of 10,000 validators at 300/s take a minute. A backlog takes several times as long.
+
+| `--fault` | From `--fault-at`, for `--fault-for` |
+| --- | --- |
+| `pause-proposer`, `pause-fifth`, `pause-machines`, `stall`, `site-lost` | Pauses the proposer; it and others, up to a fifth; its machine and others, up to a fifth; half of the validators; one site |
+| `pause-proposer-machine`, `slow-successor`, `site-cut` | The proposer's machine pauses; its first backup's also runs at half speed; its site is cut off |
+| `proposer-machine`, `slow-fifth`, `lossy-fifth` | The proposer's machine loses power; it and others, a fifth of the machines, get 200 ms of delay, or 20% loss |
+| `three-way`, `minority-cut` | Separates the sites; cuts off two fifths of the validators |
+| `burst` | Adds `--burst-rate` transfers a second |
+| `slow-machines` | Slows each machine by a factor of up to 8 |
+| `preemptions` | Stops each machine for 30 ms at a time on average, for 5% of the time at the median |
+| `sick-proposer`, `sick-nodes` | The proposer omits a tenth of the transfers; so does a tenth of the validators, while a twentieth has 400 ms of extra delay |
+| `join` | Starts 20 new nodes |
+
+#### Accuracy
+
+These are runs of an earlier engine on 333 real one-core machines and in the model: p50 / p99 in milliseconds, and the median machine's CPU.
+
+| Validators a machine, and rate | Real | Model |
+| --- | --- | --- |
+| 2, at 5,000/s | 471 / 671, 53% | 496 / 610, 54% |
+| 2, at 15,000/s | 1,369 / 2,355, 79% | 1,059 / 1,382, 75% |
+| 4, at 5,000/s | Collapses: 5,014 / 24,216, 97% | Collapses: 73% of the transfers stay pending, 85% |
+
+Expect the CPU within about 10 points, and a p99 that is too low by a tenth on healthy machines and by more near saturation.
+[journal/simulator-cost-model.md](simulator-cost-model.md) has the calibration.

@@ -2,7 +2,7 @@
 
 **Problem.** A bug in a rule that errs once in 1e15 tests almost never shows as a divergence, so a checker of the promises alone would pass a broken engine.
 
-**Choice.** The checker sees every disk and tests the invariants behind the promises ([docs/simulator.md](../docs/simulator.md)). Each of eight planted engine
+**Choice.** The checker sees every disk and tests the invariants behind the promises ([docs/testing.md](../docs/testing.md)). Each of eight planted engine
 bugs then fails within the 200 seeds of the ordinary test, and scripts catch seven more. Bulk catch-up is modelled rather than run: it is I/O with no
 bearing on votes, and has its own tests on real sockets.
 
@@ -152,3 +152,70 @@ and a broken P3 the blocks that were proposed while the transfer waited. Most di
 - Ignoring a demoted proposer's blocks twice made things worse. When only some validators ignored a block, the vote split and stalled for 3 s. And a backup's takeover renewed the demotion that had caused it, so the p99 stayed at 1,410 ms after an overload.
 - **163 of 10,000 seeds still fail**, half of them by at most 0.2 s and the worst (6489) at 5.8 s. Typically a transfer enters through a sick node and loses the client's timeout of up to 1 s, and then meets a second sick node, or a race that needs two ballots.
 - **17 of 1,000 `overload` seeds fail.** In 14, a burst alone demotes two proposers within 5 s. Allowing a second demotion while blocks are decided in time, which helped against sick backups, is a likely cause; takeovers by a backup are not limited at all.
+
+## New seeds after the changes to slow links and shutdowns
+
+These ran at `fb79b75f` and `a33cdd93`. A seed of over 500 validators takes 30 to 180 s of a core, so those are few.
+
+| Family | Validators | First seed | Passed |
+| --- | --- | --- | --- |
+| Each of the nine | 500 to 600 | 91001 | 2 of 2 |
+| `sickness` | 500 to 700 | 93001 | The 5 that ended before I stopped the run |
+| `chaos`, `churn`, `heal`, `sickness`, `upgrade`, `verdicts` | 5 to 60 | 92001 | 40 of 40 each |
+| `sickness` | 5 to 120 | 93001 | 400 of 400 |
+| `upgrade` | 4 to 60 | 93001 | The 180 that were reported before I stopped the run |
+| `chaos --roster-changes` | 3 to 40 | 93001 | **299 of 300** |
+
+Seed 93084 stalls, as it does without these changes. Five of 13 validators lose their disks, and a sixth returns with an old one and abstains, which leaves seven for a quorum of eight.
+That is the old disk's case of [`disk-loss-during-roster-change`](bugs/bug-disk-loss-during-roster-change.md), which the simulator does not excuse.
+
+## The rules in detail, at `f21ef4da`
+
+### Families of seeds
+
+`--family` selects what a seed draws. A third of the seeds have three racing proposers. With 3 to 20 validators a seed takes 0.1 to 0.2 s of one core, or over a second in `overload`; set `GOGC=400` for long runs.
+
+| Family | Faults | What must hold, besides the checker's rules |
+| --- | --- | --- |
+| `chaos`, the default | Those of the next table, for 2 to 10 s. Then everything heals, and half of the runs with a fixed roster stop a fifth of the validators. | Every node serves and votes again, and every transfer gets its answer, unless lost disks have cost the quorum. Then P3 holds with a fifth paused. A node on a restored disk counts as stopped during the recovery, because it may lose its key. |
+| `churn` | Mostly joins, drains and lost disks, with crashes, pauses and partitions between them. Some new nodes restart during their join, with the order to drain. | The same as in `chaos`. |
+| `sickness` | For 5 s, up to a fifth of the validators are sick, one or two with a role among them. They omit transfers, cannot forward or relay, have a slow, narrow or lossy link, are cut from a site or from some peers, have a slow disk or core, run a faulty release, or stop. | P3 holds throughout, also for transfers that enter through a sick node. |
+| `overload` | Bursts of up to 20 times the load, stalls, slow machines and partitions, with a quarter of a core for each validator | The backlog is answered within 30 s, and 2 s later the p99 is at most 1.25 times its earlier value plus 100 ms. Bursts alone demote at most one proposer in 5 s. |
+| `verdicts` | The faults of `chaos` above the signature budget, with rollouts of other builds. Two machines, or a minority release, accept forgeries always or at random | As in `chaos` |
+| `accounts` | Those of `chaos`, while clients open accounts, replace keys, and sign with old and new ones | As for `chaos`, and that each block's keys are in force and each refusal is final. P3 covers the other accounts |
+| `snapshots` | Those of `chaos`, with snapshots that are spaced by bytes | As for `chaos` |
+| `upgrade` | Those of `chaos`, on a chain of format 0. During them every validator is killed and restarts on format 1. Clients then send references, and validators add and remove archives. | The same as in `chaos`. Every node also ends with an archive, and with the right hash for every complete span. |
+| `heal` | One partition of up to 16 s | P3 holds from the instant of the heal, and the backlog is answered within 8 s. |
+
+`--timing NAME=DURATION`, here and in `sim load`, changes one of the engine's durations (`step.Timing`), so that it can be swept.
+
+`--short-terms`, here and in `sim load`, changes the proposer every four blocks instead of fencing a sick one.
+It exists for comparison: on busy machines it raises the steady p99 by 40 to 70%.
+
+Only rosters of 500 or more pool tallies, so run `--min-nodes 505 --max-nodes 560` after a change to the polls. Such a seed takes 20 to 60 s of one core.
+
+| Faults of `chaos` | Limit |
+| --- | --- |
+| Partitions (by site or at random, one-way, flapping), cuts of single links, loss up to 30%, duplication and reordering | None |
+| Pauses, frozen disks, slow machines, and crashes that drop unsynced writes. Receipts are written and synced as often as in a real node. Two crashes in three are power losses, which revert half or all of the unsynced ones. | None |
+| Releases with a wrong ledger or a wrong signature check, on the proposer too, and their rollback. Nodes that check no signatures get forged transfers. | The nodes that ever ran one are a minority of every roster. |
+| Restored and truncated disks that nothing on the machine reveals, in any restart order | A tenth of every roster from the old disk's height on, or one node of four or more |
+| Restored and truncated disks that the machine detects, so that the node takes a new key | A quorum of keys remains at every height that no other disk has accepted. |
+| With `--roster-changes`: joins, drains, evictions, and empty or truncated disks | None |
+
+#### Results
+
+| `snownet sim --seed 12000000` with | Seeds | Failures |
+| --- | --- | --- |
+| `--max-nodes 20` | 6,000 | 0 |
+| `--max-nodes 20 --roster-changes` | 6,000 | 0 |
+| `--max-nodes 12 --roster-changes` | 3,000 | 1 stall |
+| `--min-nodes 20 --max-nodes 60 --roster-changes` | 500 | 1 stall |
+| `--family churn --max-nodes 20` | 5,000 | 3 stalls. Other seeds can show a stall after a disk loss during a roster change. |
+| `--family churn --min-nodes 20 --max-nodes 60` | 500 | 2 stalls |
+| `--family heal --max-nodes 20` | 3,000 | 0 |
+| `--family sickness --min-nodes 5 --max-nodes 20` | 5,000 | 2 miss P3: 2.1 s behind a proposer with a lossy link, and 2.3 s through a paused entry node and then one with a fiftieth of a core |
+| `--family overload --max-nodes 9` | 200 | 0 |
+
+In each stall, lost disks leave a quorum only with an old disk that still abstains. That is the known issue `disk-loss-during-roster-change`.
+No seed gave a wrong answer. Other seeds can show the known misses of P3. A seed in which lost disks cost the quorum must not fork, but may stall. An old disk that keeps its key does not count as lost.

@@ -109,3 +109,84 @@ New machines, of which at least some lacked AVX-512, ran `9ce15264`. Each row is
 | 50,000/s from idle for 15 s | 420/800/1,275 |
 | A tenth of the machines lose power, and start again after 4 s | 339/745/1,350 |
 | One site's validators cut off for 8 s | 337/1,562/2,937 |
+
+## Fifth round
+
+**Question.** The full-size check has never run with 10,000,000 accounts or a long chain, and one machine has neither the page faults nor the shared disk of a real host. Does each of its steps
+work on real machines, so that the full network needs one attempt? What do uniform senders cost there? And the fourth round left the overload, the rolling upgrade and the three-way partition unmeasured.
+
+New machines with IFMA ran `0625566b`, with 10,000,000 accounts on a generated chain of 50,000,000 transfers. `generate` took 161 s on eight cores, and `up` 14 s. Each row is one run, in this order.
+The first two and the last two ran under `audit --follow`, which passed. The others were not audited, and no replay saw a wrong answer.
+
+| Run | Latency | Machines busy, p50/p95 |
+| --- | --- | --- |
+| 5,000/s for 10 s | 160/273/529 | 36/64% |
+| 30,000/s for 40 s | 257/662/1,067 | 48/64% |
+| The same with uniform senders | 269/706/1,334 | 51/69% |
+| 30,000/s for 16 s, the proposer's machine paused for 5 s | 271/913/1,190 | 53/75% |
+| The same, a fifth with 200 ms of delay and 5% loss for 7 s | 263/953/1,355 | 48/65% |
+| 50,000/s with uniform senders for 20 s | 1,345/**3,752**/**6,362**, with one demotion | 83/96% |
+| 150,000/s for 8 s, then 30,000/s for 25 s | **Carries 38,500/s,** with two demotions | 77/96% |
+| A rolling upgrade at 30,000/s right after that, which took 92 s | 556/**1,860**/**4,298** | 67/81% |
+| 5,000/s and a three-way partition of 17 s | New transfers within 1.8 s, and **the backlog about 5 s** after the heal | |
+| 5,000/s and a power loss on every validator's machine | Answers resumed 12 s after the agents' start | |
+
+`release push` put 53 MB on 150 hosts in 9 s. The archive's host kept its data outside the file system that a power loss rolls back, which is too small for the chain. The round used 51 core-hours.
+
+## Sixth round
+
+**Question.** The restart order, the last heartbeat and the fix of false omissions were shown only in the simulator. Does a rolling upgrade now keep P3 at 30,000/s, does an overload demote nobody, and does each fault of P3
+stay within 2 s in an audited run? A second set of machines answers what an MTU of 1,500 costs.
+
+New machines with IFMA ran `2d1e9c79`. Each row is one audited run at 30,000/s unless it says otherwise, in this order. All passed, but for P3 in the overload.
+
+| Run | Latency |
+| --- | --- |
+| 20 s, three times from a cold start | 264/489/821, 246/392/651, 250/415/822 |
+| A fifth of the machines paused for 5 s | 252/727/1,456 |
+| A fifth with 200 ms of delay and 5% loss, for 8 s of 18 | 288/**1,073**/1,723 |
+| `--recheck 0.2`, of whose 179,808 checks 3,976 got no answer and none a different one | 277/498/792 |
+| A rolling upgrade to a stripped build of the same source, which took 73 s | 326/729/1,136 |
+| A tenth of the machines lose power, and start again after 4 s | 273/526/816 |
+| The proposer's machine loses power | 244/761/1,248 |
+| One site really cut off for 9 s | 253/932/1,795 |
+| 5,000/s and a three-way partition of 17 s | The backlog ended about 4 s after the heal. The slowest transfer of the heal's second took 2,026 ms, and later ones at most 1,353 |
+| 50,000/s from idle for 15 s | 375/836/1,244 |
+| 150,000/s for 8 s, then 5,000/s | **Carries 31,700/s,** or 65% of the row above, **with three demotions** |
+
+So the upgrade is fixed, and the overload is not: the false omissions were only one cause of its demotions. I took no profile of it. The fifth round's profile at 50,000/s had the validators' system calls, SHA-256 and the ledger's look-ups at about a tenth each.
+
+At an MTU of 1,500, new machines with IFMA ran the same build. All four audits passed.
+
+| Run | This build | Release 3 |
+| --- | --- | --- |
+| 5,000/s for 10 s | 185/340/502 | 316/476/781 |
+| 15,000/s for 10 s | 204/302/578 | |
+| 30,000/s for 15 s | 285/**1,010**/1,323, and a p99 of at most 511 ms after its first 3 s | |
+
+The two sets used 58 core-hours.
+
+## The figures in detail, at `f21ef4da`
+
+### Many machines
+
+600 validators on 150 one-core AMD EPYC virtual machines with AVX-512 IFMA, at an MTU of 60,000. Their traffic goes through tunnels that use the same cores, and the hypervisor takes
+12 to 21% from the machine at the 95th percentile. Each site has a load generator on a four-core machine. A run lasts 12 to 20 s, and all passed P1 and P2 of the audit.
+
+```sh
+snownet up --hosts hosts.txt --nodes 600 --accounts 1000000
+snownet replay --from-sites --rate 30000 --duration 20s --results results.csv
+snownet audit --results results.csv
+snownet explain --heights 200-300    # which machines delayed those blocks
+```
+
+| Run | Latency | Median machine busy |
+| --- | --- | --- |
+| 5,000/s | 170/324/782, 225/582/1,071 | 39% in the first |
+| 30,000/s | 270/576/1,299, 264/873/1,710, 292/570/1,058 | 48% |
+| 50,000/s | 1,129/**2,929**/**7,277** | 75% |
+| 30,000/s, the proposer's machine paused for 5 s | 385/**2,202**/**3,483** | |
+| 30,000/s, its validators killed | 345/**1,475**/**2,147** | |
+
+At 30,000/s over 98% of the acceptances rest on a validator's own sampled rounds. The machines' speed changes within minutes, and between sets of machines.
+[The journal](small-network-runs.md) has slightly older builds on other sets, with 50,000/s at a p99 of 671 ms, more faults, a rolling upgrade, runs without IFMA, and an overload that halved the goodput.

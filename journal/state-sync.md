@@ -91,3 +91,83 @@ With `add --count 20` on 11 validators (one run), all 20 served within 2.1 s and
 the roster grows by at most a quarter in 32 blocks.
 
 With `add --archive`, backfilling all 50 million took 305 s (164,000 transfers/s), in one run on a mostly idle network.
+
+## The rules in detail, at `f21ef4da`
+
+### What is checked
+
+Peers are drawn from the address book, so a node catches up even if every validator that it knew has left.
+
+| Data | Check |
+| --- | --- |
+| Genesis | Its hash is `--genesis-hash`, and it holds the hash of the accounts |
+| An accepted header | Every sampled peer that holds the height and answers gives the same one. A sample is 6 random peers, and up to 3 archive nodes for a new node or after a failure |
+| Blocks | They link by hash from the node's own head to such a header, and execute to the digests they carry. Signatures are not checked again |
+| Snapshot | Each chunk has the hash in its peers' manifest, and the pages have the root that such a header carries. Releases may arrange the file differently |
+| Backfilled blocks | Each is a proven ancestor of the head, and its header carries the hash of its outcomes |
+
+A new node takes the newest snapshot whose hash is in the chain. A node that has a chain takes one
+only if that skips more than 1,024 blocks and four snapshot steps, or one interval, or if its sample has pruned the
+blocks that it needs. It keeps its key and its history. It downloads from the validators of its own machine first, and from archive
+nodes only if fewer than two other sampled peers hold the data.
+
+`--snapshot-file` (from `snownet snapshot save`) replaces a new node's download. A file that is
+damaged or that the chain does not carry stops the node with an error. One older than the peers'
+history, or above the head of their chain, is ignored with a warning. `snownet add --snapshot` passes the file only to the node's first start.
+
+### Failures
+
+| Event | Result |
+| --- | --- |
+| A peer dies, prunes the snapshot or sends a bad chunk | The node moves to another peer, then to another snapshot, then to blocks |
+| A sampled peer is distant or silent | The node waits up to 2 s for its reply, or 250 ms once another peer has offered the data |
+| A download receives nothing for 2 s | The node asks the next holder |
+| A reply takes over 1 s | The node also asks the fastest other holder, for up to 5 s, and uses the first reply. It sends one such request at a time. Those without a result are limited to a tenth of the time, after a burst of 10 s. Beyond that, a request of 300 ms every 5 s detects a healed local link |
+| A download times out at every holder, or one reply takes over 30 s | The node requests one reply of about 1 MiB at a time and allows 10 s of silence, until replies have been quick for a minute. Each reply must arrive within 60 s, which needs about 0.15 Mbit/s |
+| A peer's snapshot has an encoding that this release cannot read, or holds a wrong state | The node discards it, and takes the file of another peer |
+| The node is killed during a download | It keeps the chunks and blocks that it has stored |
+| The network is stalled | A serving node asks two peers for their height every 2 to 4 s, and downloads nothing |
+| A damaged log | The node names the file and offset, moves the log to `quarantine/`, and catches up as a new validator |
+| A disk restored from an old copy | The node notices at its start, or once peers report votes that the disk lacks. It replaces its key and rejoins |
+| A full disk | The node acknowledges nothing, reports `lagging`, and resumes once space is freed |
+| `snownet recover` dropped blocks that this node had accepted | It imports and offers nothing, reports `diverged` also after a restart, and keeps its data, which may be the only copy of those blocks. It compares the highest stored descendant of its head, so a lost log hides none |
+| `snownet recover` ran, and the peers have pruned this node's height | Peers check its head against their ID lists. If none can, it takes a snapshot, and withholds its unproven blocks |
+
+### History and look-ups
+
+Backfill runs only while the node is `serving`. An archive node fetches everything, at
+`--backfill-mib-per-second` (16). Another node fetches at most 64 MiB after each start, about 760,000
+transfers, at an eighth of that rate. It asks random peers, and stops once five samples in a row lack the blocks.
+`--disable-backfill` turns it off, and `--min-backfill-height` limits it on a node that is not an archive. Every node
+repairs a gap of up to 64 blocks between stored ones, such as damage leaves. A block that no peer holds is skipped.
+
+`history_ranges` in `/v1/status` lists the heights that a node would still hold after a power loss.
+
+A block of rule version 1 has no outcome hash. To backfill such blocks, a node first executes the chain from
+the genesis, and stores the outcomes that it computed. That downloads those blocks twice, and needs all of them to exist. A node that
+is not an archive does it only for the first 4,096 heights, and otherwise leaves look-ups in version-1 blocks to its peers.
+If no peer offers a block that this execution needs, an archive node copies the later blocks as they are. It serves only the outcomes that their source had proven.
+
+If the ledger shows a nonce as used and the local history lacks it, the node asks an archive node of
+its own site, then the other archive nodes, then six random peers. It also fetches a block that it lacks from them.
+A peer's answer counts only if it is about that nonce and is in the block that it names, whose header commits to the outcome.
+The node downloads that block, and caches up to 32,768 transfers of such blocks, and up to 16,384 that look-ups asked for.
+A look-up has 3 s, but its download continues for up to 25 s, so a retry finds the result.
+A block read has 3 s to find a holder, and 25 s for the download, including the wait for a busy holder. If other holders fail, it asks the archive nodes. A sequential one requests as many blocks as arrive in about 1 s, up to 1 MiB.
+
+| Result | The client gets |
+| --- | --- |
+| A peer holds the data | The data |
+| A peer's answer fails the check | The next peer's answer, or 503 |
+| Every height that no node has searched is discarded | `pruned`, or 410 for a block |
+| Anything else | 503 |
+
+Without an archive node, the node also asks up to 128 members for a height that is not discarded.
+
+A node builds one reply of blocks or snapshot data at a time, at up to 16 MiB/s in all, so that peers which catch up do not delay its votes.
+The single block that checks a look-up is outside that limit.
+
+### Genesis download
+
+Nodes that share a genesis directory download it once, under a file lock. A node serves the genesis to at most two peers at a time. The others turn
+to nodes that have finished, so no machine sends it to the whole network.

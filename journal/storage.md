@@ -141,3 +141,77 @@ The crash test fails every operation after the Nth, for every N, keeps 0%, 50% o
 | The sync before a rename | Crash, full-disk and key tests |
 | The history's directory sync | Crash and full-disk tests |
 | The directory syncs on opening | Crash test |
+
+## The rules in detail, at `f21ef4da`
+
+### Storage
+
+Each validator has one data directory, which one process at a time may open. `snownet status --json` gives its path.
+
+| Path | Holds | Synced | Size |
+| --- | --- | --- | --- |
+| `label`, also in `log/`, `snapshots/` and `history/` | Whose data this is | At once | About 230 bytes each |
+| `log/identity` | The validator's key, and whether a migration is complete | At once | 41 bytes |
+| `log/NUMBER-BASEHEIGHT.log` | Blocks, votes, locks and acceptances since the newest snapshot | Before anyone hears of them | 8 MiB segments; about 45 MB a snapshot interval at 5,000 transfers/s. Pruned at each snapshot or checkpoint |
+| `log/end` | The log's length and a copy of its last page | With each commit, start and new key | At most 13 KiB |
+| `log/NUMBER.spare` | Pruned segments, which later ones overwrite | | At most eight |
+| `snapshots/HEIGHT.snapshot` | The encoded state | At once | The newest three, and at most one checkpoint |
+| `snapshots/HEIGHT.partial` | A snapshot download, which resumes after a restart | When complete | At most one |
+| `history/HEIGHT.DIRECTION.open`, `.sealed` | Accepted blocks, their outcomes and an index by (account, nonce) | About every 2 MiB, before a snapshot, and after each batch of a backfill | 96 bytes a transfer, up to `--retention` (512 MiB); all of it on an archive node |
+| `history/HEIGHT.ascending.stub`, `stores`, `cache` | The headers of blocks that are in history stores, those stores' URLs, and the blocks last read from them | At once; the cache never | 300 bytes a block; a quarter of `--retention` |
+| `index/` | An archive node's index, a Pebble database | With each 24 MiB of blocks | 6 bytes a transfer at the reference load, and up to 27 with uniform accounts |
+| `history/HEIGHT.ids` | The ID lists of 65,536 heights. A damaged list is derived or fetched again | At once | 32 bytes a block |
+| `history/checked` | The heights of rule version 1 whose outcomes are proven | At once | 16 bytes a range |
+| `origin` | The file's own ID, by which a copy of the directory is recognized | At once | 73 bytes |
+| `peers`, `archives` | The peers' addresses; the names of the archive nodes, and whether this is one | After a change | Grows with the network |
+| `diverged` | Why the node's chain is not the network's | At once | Present only then |
+| `invalid-proposals` | The last invalid block of up to 16 proposers, for a rollout's check | Within 2 s | Present only after one |
+| `quarantine/` | Damaged, unreadable and forked files | | Until you delete them. Keep them while the history has a gap |
+
+A commit to the log is one synchronous write, which on Linux bypasses the page cache if the file system allows it. A sync of `log/end` follows before any acknowledgement. A repair from that file never overwrites a valid commit.
+
+A restart loads the newest snapshot and replays the log. The replay also restores any history that was not synced.
+
+Whatever the retention is, a node keeps every block above its newest snapshot whose hash is in the chain, since a peer needs those blocks to catch up. That is up to one interval and the delay of its hash, or about 25 MB at 5,000 transfers/s.
+
+Each snapshot prunes the log. If full or rival blocks take the log 128 MiB past twice the bytes between snapshots before the next one is due, the node stores a **checkpoint**: a snapshot of its accepted state that it does not offer to peers. Votes, locks and blocks above that height stay in the log.
+
+### Disk space
+
+`snownet restart SELECTOR --retention SIZE` changes how much history the nodes keep. A node prunes to a lower limit soon after it starts, and grows into a higher one. It exceeds the limit for blocks that no archive node has.
+
+At 5,000 transfers/s an archive node grows by about 1.8 GB an hour, or by 0.12 GB with history stores. `disk_full_in_seconds` in its status forecasts when its file system is full, and the status has a warning once that is less than a day away. The forecast uses the growth of the node's own history over the last ten minutes, or that of the whole file system if it is faster and the node has run that long.
+
+A node divides its limit on open files: clients get three eighths (at most 4,096), peer streams a quarter (at most 1,024) and peer handshakes a sixteenth (at most 256) in each direction. The rest stays free for its files. It keeps only its newest 24 history segments open, however long the chain is.
+
+### Crashes, damage and a full disk
+
+| Event | What the node does |
+| --- | --- |
+| Crash or power loss | Trims the unacknowledged tail of the log and starts. Everything acknowledged is there |
+| Damaged, unreadable or missing log segment, or damaged or unreadable key | Logs the file and offset, moves the whole log and the key to `quarantine/`, catches up from peers and joins as a new validator |
+| Damaged or unreadable history segment or stub | Keeps the intact blocks, quarantines the file, and fetches the others from peers. It reads the file again every 30 s while they are missing, since a read error may pass. Until then they are lost blocks |
+| History of another network or of an abandoned chain | Withholds it, and quarantines it once it is refuted. Blocks that the chains share return from there |
+| File to quarantine on its own file system | May leave it there under a prefix such as `0001-`, until you delete it |
+| Restored, truncated or otherwise old log | Keeps its data, and joins as a new validator. See Old disks |
+| Label deleted or exchanged, or log, key or newest snapshot deleted, moved, replaced or overwritten, while the node runs | Stops. It checks the log's file before each acknowledgement, and the other files every 2 s |
+| Older snapshot deleted while the node runs | Stops offering it to peers within 2 s |
+| History segment deleted while the node runs | Removes its heights from `history_ranges` within 2 s, and treats them like any other gap |
+| Snapshot in another release's encoding, as after a rollback | Downloads a snapshot, or computes it again from the blocks. It keeps its key and its log |
+| Wrong snapshot of a faulty release, after a rollback | At each start, computes its newest snapshot again from the previous one unless a stored block carries its hash, and replaces it if it is wrong. If the chain contradicts the previous one too, the node waits for a peer's snapshot or an archive node's blocks. `recover` makes the same check |
+| Log that continues another branch than the newest snapshot | Treats the log as damaged. If the log ends below that snapshot, the node quarantines its segments when it prunes them |
+| Damaged snapshot | Quarantines it. If any block in the log does not extend an older one, the log counts as damaged too |
+| No log beside its label | Takes a new key, since the old key's votes are lost |
+| Full disk | Acknowledges nothing that is unwritten, and resumes when space is freed |
+| Failed fsync | Stops, since the kernel may have dropped the data. The next start rewrites whatever is not known to be synced |
+| File of another format version | Refuses to start, and leaves the file as it is |
+
+### Limits
+
+The [journal](storage-formats.md) has the files' formats and the cost of each write.
+
+- The log's length is checked once a second, so it passes 128 MiB by what arrives until the checkpoint is stored. Under overload with `--proposers 3` it reached 141 MiB, and the data directory 655 MiB.
+- A look-up reads one bucket of each segment that is newer than its answer and that no index covers: at most 16 with the default retention.
+- A node that is not an archive keeps only its newest 16 MiB of blocks in the page cache, so a peer that is further behind makes it read its disk.
+- An archive node verifies its history's checksums continuously at 4 MiB/s, and its newest 512 MiB in a second scan at that rate. It can repair a block only while another node has it, so old history needs two archive nodes. Other nodes find damage when they read it.
+- The disk must honor fsync, and a write must leave the other bytes of its sector intact.

@@ -40,3 +40,26 @@ one snapshot interval of blocks.
 wrong snapshot, and used to stay `diverged` after its rollback. And `recover` would have built its epoch block on that snapshot, so that every correct node diverged.
 The snapshot check therefore applies to every version, and to `recover`. It adds at most one snapshot interval of execution to a start in the 64 blocks after a
 snapshot, when the log is nearly empty, or after a checkpoint.
+
+## The rules in detail, at `f21ef4da`
+
+### Results that release 1 stored
+
+Release 1 executed a block before it compared the result with its peers'. So a node that once ran a release with a wrong ledger may store wrong
+outcomes or a wrong snapshot. A node serves none of these results until the digests in the chain's headers prove them. Wrong outcomes are
+corrected, and their file moves to `quarantine/`.
+
+| Data | Proof |
+| --- | --- |
+| A snapshot that no stored block commits to | The starting node computes it again from an older snapshot or the genesis |
+| The ledger | The node serves only after it has accepted a version-2 block, whose digest covers all earlier results |
+| Outcomes above a snapshot, or of a whole chain | The migration executes the blocks |
+| Outcomes below the oldest snapshot | It undoes the blocks, newest first. That corrects one wrong outcome in a block of up to 1,024 transfers |
+| Outcomes of the newest blocks, and of backfilled ones | The running node repeats the proof after the first version-2 block and after a backfill. It takes over what the sending peer has proven |
+
+Undoing cannot prove a block that lies below a gap, or that shares an account with an uncorrected outcome above it. Nor can it prove one that
+changed the roster, if a later join or `recover` has overwritten an entry of that roster.
+
+The migration lists such heights, and so do the node's warnings and `unchecked_ranges` in its status. A read there goes to a peer that has
+proven them, as every archive node without a gap has. Without such a peer it gets 503, which is a limit of the fault model.
+`snownet discard FIRST-LAST` gives those heights up, and the answer becomes `pruned`.

@@ -128,5 +128,92 @@ and [a recovery that could not be repeated](bugs/bug-interrupted-announcement-be
 Two of the earlier corrections were too lenient. The first counted a whole span as lost after any failure of `adopt-history`; now only its withheld blocks count, and only if no disk has the ID list.
 The second deleted superseded data before every forced recovery; now a refusal must name it.
 
-Two [known issues](../README.md#known-issues) remain, which the random episodes leave out. A drained node's last block can be in its log alone, from which `up` does not copy it if every other copy is lost. And a clone of a running node takes over its address at each start,
-which cut the original off for over 2 s after the clone had exited.
+Two known issues that the random episodes left out have since been fixed: a drained node's last block in its log alone, and [a clone that took a running node's address](name-claim.md).
+
+## Widening by kind
+
+The first trial showed that independent draws rarely build the states of earlier bugs. Reading the symptoms of all 226 eligible bugs showed a second cause: many were a refusal, a wait or a wrong report
+while a fault lasted. The test allowed every command beside a fault to fail, and its remedies then hid the result.
+
+| Kind | Added |
+| --- | --- |
+| A command beside a fault | Twelve impairments of a minority, beside which reads and commands must succeed. A bare quorum, which no unforced command may end |
+| Commands beside each other | `down` cancels an earlier command; two drains or recoveries race; faults overlap; `transfer`, `check` and `replay` share accounts; a command is suspended, or repeated at once after a signal |
+| The wrong chain or release | The whole network returns to images, beside an abandoned epoch and a drained node. Half of the nodes run a wrong ledger. A quorum is declared destroyed, and returns |
+| Files and hosts | Another network's history, a backup over a history, replaced and deleted files, new addresses, a drain by the control file |
+| Reports | After each episode `status` must match the processes. One of `attach`, the exports, `snapshot save`, concurrent old reads and a needless `up` is checked too. `audit` must accept an outage |
+
+The author had read those bugs, so a trial that draws from them is blind only to which are planted. Earlier releases, large data, signature checks and `run` remain out of reach.
+
+About 2,500 runs found six bugs: [a start beside another network's history](bugs/bug-foreign-history-blocks-start.md), [a drain after a forced resync](bugs/bug-drain-leaves-quarantined-blocks.md),
+[a timed kill](bugs/bug-timed-kill-of-crashed-node.md), [an interrupted promotion](bugs/bug-interrupted-promotion-blocks-drain.md), [a drained node's address](bugs/bug-copy-waits-for-drained-node.md) and [a stale archive role](bugs/bug-archive-role-outlasts-restore.md).
+
+More failures were wrong assumptions of the new checks. Four were those of older ones, and their corrections loosen them:
+
+| The test assumed | Now |
+| --- | --- |
+| A log is a copy only above the history's last block | Also above the newest snapshot, since a power loss leaves holes in the history and a start executes the log from there |
+| The network resumes by itself after a timed fault on a node that the test has paused | The command keeps that pause, so the remedies may run `up` |
+| A network without archive nodes ends with no missing height | Nothing copies a drained node's blocks there |
+| A recovery is needed only without a serving quorum | `recover --force` also follows an interrupted announcement, as `status` advises |
+
+### The cost of a seed
+
+Twelve seeds on four cores of a busy machine, one run each. The first row had other seeds, so it is only a rough comparison.
+
+| Arrangement | Processor time for each seed |
+| --- | --- |
+| All in one process, on ext4 | 13 s. It also kept tens of MB for each seed, in the goroutines of killed processes |
+| One process for each seed, on `tmpfs`, with two threads | 7.7 s |
+| The same with one thread | 6.2 s |
+
+`scripts/run-system-seeds.sh` uses the last. Goroutines then interleave but never run at the same instant, unless `GOMAXPROCS` is set.
+
+### A late transfer
+
+Seed 744 once had a transfer that took 2.05 s, and passed twelve repetitions. It had five validators, all 60 ms apart, four transfers a second, and one paused validator.
+We repeated such a pause 640 times. Sixteen transfers took 1.5 to 1.85 s, and none took 2 s. In the two that we traced, the paused validator was not the proposer.
+The others got no block for half a second, and demoted the proposer. In one trace it had lacked a transfer that its backup held, and proposed just then. Its successor proposed a rival block, and was demoted too. The four validators were exactly a quorum, and needed two more ballots.
+
+The simulator did not reproduce it: with the default depth, 5,000 such pauses had no transfer over 1.5 s. We tried no fix.
+
+## A blind trial of the widened test
+
+**The test found 5 of 20, against a goal of 16.** Of the 15 misses, 7 were unreached and 8 undetected. A model that had not read the test's actions or checks planted the bugs, at eb2b7850.
+
+**Draw.** The first trial's rule gave 210 bugs without that trial's 20, and the sorted names were shuffled with `random.Random(20270110)`.
+Draw 21 replaced [draw 10](bugs/bug-abandoned-release-1-history.md), whose cause, the backfill's replay from the genesis, no longer exists.
+
+**Method.** Seeds 1 to 400 ran with every switch off, and all passed. Each bug then ran once on at most 40 of the seeds that had reached its branch, first on those where it would have changed a result (in parentheses).
+A bug's runs ended at its second failure. No run failed for another cause. Eighteen plants fail a regression test of their fix; the end-to-end tests of draws 12 and 20 were not run.
+
+| Draw | Bug | Plant | Seeds that reach it | Seeds run | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | [pause-during-catch-up](bugs/bug-pause-during-catch-up.md) | A confirmation waits for every peer | 5 (5) | 5 | Undetected |
+| 2 | [status-during-deletion](bugs/bug-status-during-deletion.md) | An exit is not checked again | 209 (8) | 40 | Undetected |
+| 3 | [only-archive-control-file-drain](bugs/bug-only-archive-control-file-drain.md) | The only archive leaves without a successor | 4 (4) | 3 | **Found** by 24 and 252: no other copy |
+| 4 | [two-operators](bugs/bug-two-operators.md) | Only resyncs and drains of archives are announced | 254 (22) | 40 | Undetected |
+| 5 | [backfill-below-gap](bugs/bug-backfill-below-gap.md) | A holder needs `depth` further blocks | 10 (5) | 8 | **Found** by 319 and 334: the archive lacks blocks |
+| 6 | [concurrent-archive-drains](bugs/bug-concurrent-archive-drains.md) | Successors are chosen once | 137 (2) | 40 | Undetected |
+| 7 | [replay-retries-after-recover](bugs/bug-replay-retries-after-recover.md) | A low height means a retry | 0 | 0 | Unreached |
+| 8 | [overlapping-segments](bugs/bug-overlapping-segments.md) | Segments count as disjoint | 6 (6) | 6 | Undetected |
+| 9 | [data-on-own-file-system](bugs/bug-data-on-own-file-system.md) | Quarantine and deletion rename | 400 (0) | 40 | Unreached: no `EXDEV`, and no deletion met a link |
+| 11 | [snapshot-file-for-life](bugs/bug-snapshot-file-for-life.md) | The setting and its path stay | 4 (0) | 4 | Unreached: no such node was emptied or moved |
+| 12 | [snapshot-save-replaces-link](bugs/bug-snapshot-save-replaces-link.md) | The link is not resolved | 263 (263) | 3 | **Found** by 1 and 4: the target is empty |
+| 13 | [drain-stops-spare](bugs/bug-drain-stops-spare.md) | A constant height retires a leaver | 7 (0) | 7 | Unreached: never at the head of a stalled chain |
+| 14 | [heal-leaves-link-waits](bugs/bug-heal-leaves-link-waits.md) | A heal wakes no stream | 11 (1) | 11 | Unreached with the switch on: no wait had over 0.5 s left |
+| 15 | [distant-site-never-catches-up](bugs/bug-distant-site-never-catches-up.md) | A survey ends 250 ms after its first reply | 61 (61) | 40 | Undetected |
+| 16 | [deleted-log-unnamed](bugs/bug-deleted-log-unnamed.md) | The bare error is returned | 0 | 0 | Unreached |
+| 17 | [name-reused-after-attach](bugs/bug-name-reused-after-attach.md) | Neither fix | 189 (47) | 40 | Undetected |
+| 18 | [interrupted-recover-skips-last-step](bugs/bug-interrupted-recover-skips-last-step.md) | A serving quorum ends `recover` | 1 (1) | 1 | Unreached with the switch on |
+| 19 | [merged-history-pruned-by-release-2](bugs/bug-merged-history-pruned-by-release-2.md) | Only drained archives are read | 2 (2) | 2 | **Found** by 392: the archive lacks blocks |
+| 20 | [down-during-partition](bugs/bug-down-during-partition.md) | `down` records no heights, and the audit needs them | 10 (10) | 10 | Undetected: only the branch in `down` ran |
+| 21 | [lagging-holders-hide-archive](bugs/bug-lagging-holders-hide-archive.md) | A read omits archives, and refuses lagging holders | 87 (17) | 17 | **Found** by 307 and 329: HTTP 503 |
+
+"Undetected" means that the plant was active on seeds that reach it, and no check failed. It does not show that the bug's symptom occurred, since a seed's schedule does not repeat and most of these bugs need a further coincidence.
+Draws 19 and 21 were found through their cause, in other states than their reports describe: without release 2, and with holders that no longer stored the block.
+
+## The long search at `a3719bdb`
+
+Seeds from 200001 ran for 52 minutes on six shared cores, and 7 of 1,620 failed. Four were errors of the test, which are corrected. In two, `backup` and `snapshot save` failed beside a silent host: that check was narrowed, and
+the product is unchanged. In one, the test expected blocks that a network without an archive had pruned. [Open leads](open-leads.md) lists the last three.

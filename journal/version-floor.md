@@ -67,3 +67,16 @@ Adding the remembered names to the chain's set would also have worked, but one s
 
 A pruned node could ignore a wrong span hash by fetching every header from the switch down. That is 920 KB for 4,096 heights, so 34 MB for one read
 on the chain of 150,592 blocks that was tested. That chain had all its span hashes about 2 s after `up`.
+
+## The rules in detail, at `f21ef4da`
+
+### What the migration does
+
+`up --to-release` lets the new release do this for every node, drained ones included. It does step 1 on all hosts before it writes anything.
+
+1. It executes the log's accepted and undecided blocks, and stops if the release lacks a rule version.
+2. It writes format version 2 to `network.json`, the node's `record.json` and `log/identity`. The old binaries refuse each of them.
+3. It labels the data directory, marks a log with an unproven end, and proves release 1's outcomes.
+4. It records the completion in `log/identity`. No command opens the store before that.
+
+The nodes then decide the open heights under their old rules, and an ordinary block switches the chain's format.

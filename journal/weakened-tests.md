@@ -141,3 +141,61 @@ A model that read the history judged four tests weaker than in release 2. A mode
 | Both `audit-misses-*` fixtures gained evidence | Justified: the old ones equal cases that must fail, and remain as controls. But the split was judged by the roster's final size, so growth from 5 to 15 brought the false P3 violation back. The size at the block's time now counts too |
 | `RacersThatAllCannotRelay…` runs 123 seeds, not up to 1,000 | Kept: its limit fell from 2,750 to 2,000 ms, and it includes the four seeds known to have been late |
 | The drain of a cut-off node may wait 20 s for decided transfers | Kept: that node cannot learn their outcomes, and the test now requires the drain to end without a kill |
+
+## The tests of speed, accounts and the whole system
+
+A model that had written none of these changes judged each.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator exempted every transfer of a rotating or opened account from P3 | Weaker than the promise, and restored. Only a transfer whose key was not in force, or was refused, is exempt. 300 seeds of `accounts` pass |
+| 93558bc5: a relay sends up to 39 chunks, not 26 | Stricter in bytes, since chunks are half as large. The busiest sends 33 |
+| 93558bc5: under half of the relays are loaded, not under a fifth | Weaker. Eight trees need 315 relays where 165 machines have spare CPU, so the former share cannot hold. The test now also requires that over 95% of those relay; 162 do |
+| f1e189c1: the simulator's client resends through a productive node | It stands. The Pool has the same rule, in `rankStreams` and `findOtherStream`. A client without that rule can miss P3 if a fifth of the nodes cannot forward |
+| daaeb974, 0f98ea92: `upgradeAtUndecidedBlock` waits for few holders, and drops unsynced copies | As strict. The assertions are the same, and a new one checks the set-up. With more holders, the validators that start can be no quorum |
+| 9e7cdea7, a6b434b4: upgrade.py gives the old node a configuration and a credential that it can read | As strict. It still requires the refusal of the data by its text, and that no file changes. Nothing checks the refusal of the new configuration itself |
+| 782140eb: the lenient release's patch | As strict. Only the patched text changed |
+| 05d79c23 dropped the bound on resends under a lasting overload | Weaker, and 9ce15264 had already restored it |
+| sim/reference.go | Stricter. The rules for payments are unchanged, and it adds checks of keys, receivers and opened indexes |
+| 994a2994: `audit` passes a forgery in a block that another replaced | It stands, since P2 is about the accepted chain. A forgery at a height whose block is unknown still fails |
+| The system test left out two known issues | Both are fixed, and their tests are ordinary ones |
+| Its quarantine counts as a copy | Weaker by itself, but each archive node must serve those blocks again. That check found [a bug](bugs/bug-drain-leaves-quarantined-blocks.md) |
+| Its recovery may drop a disk whose agent is down from the start, and a forced resync a last copy | Both stand, as documented |
+| Its damaged label excused exits in later episodes, and any endangered block excused `pruned` | Weaker. An exit for lack of space now always fails, and `pruned` also needs a `discard`. The label still excuses other exits |
+| Its other changes after 9ce15264~60 | Stricter: they add checks, or narrow an excuse |
+
+## The tests that changed after fda7aa73
+
+The same model judged these by reading. It wrote the changes to the system test, which [its entry](system-test.md#widening-by-kind) lists, and does not judge those.
+
+| Change | Verdict |
+| --- | --- |
+| Four expected failures became assertions | As strict or stricter. The clone must now also exit, and a drained node's logged block must reach an archive node |
+| The tests of the receiver's key | They follow the new rule, and add refusals. A transfer with a wrong key gets 422 where any key got 400, and a replaced key no longer names a receiver |
+| `TestFeeExampleRollsOutUnderLoad` | Stricter: it adds a check of the rule version in the status |
+| `TestMemberWhoseLeaveWasVoidedBlocksNoChange` and the tests of two other functions were deleted | Each went with the code that it tested |
+| The fault scripts allow 65,536 pooled transfers, not 32,768 | Looser, but the gauge adds two pools, and the simulator already had that bound. The scripts no longer notice one pool that exceeds its own |
+| promises.py excuses a stream's end if the node has not served since it was catching up or draining | Looser than the last heartbeat alone. It stands, since the excuse ends with the next `serving` |
+| It compares blocks by a hash of their transfers, and checks pending rows separately | As strict. Each check still has a mutation that it must detect |
+| Its `--stalls last` lets each backlog drain | The default is unchanged. A run with it does not show faults during a backlog |
+| account_changes.py accepts `pool_full` | It stands: a documented refusal, which makes no claim about the chain |
+| The other changes | Renames, new parameters and added cases |
+
+## A second reading of the promise check's last changes
+
+A model that had written none of these judged them by reading, and did not run the scripts.
+
+| Change | Verdict |
+| --- | --- |
+| 14b34343, 4248f143: `may_end_early` | Less strict than the last heartbeat alone, and justified. A node abandons its waiters when it stops serving reads, but can write another health before it ends the stream, so the old rule refused a correct node. 14b34343 also excused a node that had served again, and 4248f143 removed that. What remains excused is a stream that ends at a `stalled` or `lagging` node after an earlier catch-up. Its answers are still checked |
+| b6e7fe04: account_changes.py accepts `pool_full` | Less strict. The code is documented, and each transaction still needs a final answer in time. But the script accepts it at any moment, so its own run at 1,000 transfers/s no longer detects a needless refusal. Accepting it only during a stall and its backlog would be as strict |
+| b6e7fe04: the backlog is read from the replay's progress lines | No assertion or limit changes, and the count is better, since it includes the client's queue. The wait is up to 10 s longer, so with `--stalls last` the next stall meets a quieter network. A log without such lines ends the wait at once, which excuses nothing |
+
+## The fee rehearsal, and the receiver's key
+
+A model that had written neither change judged them by reading, and did not run the tests.
+
+| Change | Verdict |
+| --- | --- |
+| 3e821e4e: `TestFeeExampleIsRehearsed` accepts a wrong `insufficient_funds` as well as a wrong balance | Slightly less strict, and justified. The failed run had detected the overcharge, with 350 violations of P2, but lists only the first ten. The test still requires exit status 1, a violation of P2 with a symptom of the fee, and a pass of the run that declares the fee. A run in which the rejections come first no longer shows that the comparison of balances detects the fee |
+| 934062c6: the Go and SDK tests of the receiver's key | As strict or stricter. The expected failure became assertions on three chains. The one case that is no longer malformed, a key in a transfer to another account, is now required to be refused by the API, execution and the audit. One pattern in execution accepts the new error for every case, but each block must still be refused |

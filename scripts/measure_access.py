@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures credential changes under load, `release push`, and streams through nginx. docs/access.md has the results.
+"""Measures credential changes under load, `release push`, and streams through nginx. docs/performance.md has the results.
 
 All processes listen on loopback. DIRECTORY must not exist, and is deleted at the end.
 """

@@ -16,6 +16,7 @@ func listEveryKind() (transfers []Transfer) {
 		{Payment: Payment{From: 1, To: NewAccount, Amount: 3, PublicKey: key}, OpenedAccount: 9},
 		{Payment: Payment{From: 1, To: NewAccount, Amount: 4, PublicKey: key}},
 		{Payment: Payment{From: 1, To: 1, PublicKey: key}},
+		{Payment: Payment{From: 1, To: 8, Amount: 3, PublicKey: key}},
 	} {
 		for _, transfer.Reference = range []uint64{0, 5} {
 			for _, transfer.SenderKey = range []PublicKey{{}, NewPublicKey([32]byte{2})} {
@@ -55,21 +56,20 @@ func TestSignedBytesDifferForEachField(t *testing.T) {
 	for _, change := range []func(*Payment){
 		func(p *Payment) { p.From++ }, func(p *Payment) { p.To = p.From }, func(p *Payment) { p.Amount++ }, func(p *Payment) { p.Nonce++ },
 		func(p *Payment) { p.Reference++ }, func(p *Payment) { p.PublicKey = NewPublicKey([32]byte{}) }, func(p *Payment) { p.PublicKey = PublicKey{} },
+		func(p *Payment) { p.To = 8 }, func(p *Payment) { p.To, p.PublicKey = 8, NewPublicKey([32]byte{}) },
 	} {
 		changed := opening
 		change(&changed)
 		messages[changed.SignedBytes(Hash{})] = true
 	}
-	require.Len(t, messages, 9)
+	require.Len(t, messages, 11)
 }
 
 func TestKeyReplacementThatPaysIsMalformed(t *testing.T) {
-	for _, payment := range []Payment{{From: 1, To: 2}, {From: 1, To: 1, Amount: 1}} {
-		payment.PublicKey = NewPublicKey([32]byte{1})
-		reader := wire.NewReader(AppendTransfers(nil, []Transfer{{Payment: payment}}))
-		ReadTransfers(&reader)
-		require.ErrorContains(t, reader.Finish(), "expected 0 to itself")
-		_, _, err := ParseID(payment.FormatID(Hash{}), Hash{})
-		require.ErrorContains(t, err, "expected 0 to itself")
-	}
+	payment := Payment{From: 1, To: 1, Amount: 1, PublicKey: NewPublicKey([32]byte{1})}
+	reader := wire.NewReader(AppendTransfers(nil, []Transfer{{Payment: payment}}))
+	ReadTransfers(&reader)
+	require.ErrorContains(t, reader.Finish(), "pays 1, expected 0")
+	_, _, err := ParseID(payment.FormatID(Hash{}), Hash{})
+	require.ErrorContains(t, err, "pays 1, expected 0")
 }

@@ -39,9 +39,6 @@ const (
 // HasMembers reports whether a change of this kind is about the members of the roster.
 func (k ChangeKind) HasMembers() bool { return Join <= k && k <= Survive }
 
-// HasRules reports whether a change of this kind is about rule versions.
-func (k ChangeKind) HasRules() bool { return k == Announce || k == Activate }
-
 // GetMinFormat returns the lowest format whose blocks can hold a change of this kind.
 func (k ChangeKind) GetMinFormat() FormatVersion {
 	if k >= AddArchive {

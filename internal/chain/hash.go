@@ -1,8 +1,3 @@
-// Package chain defines the values that validators agree on and their encodings: the genesis,
-// transfers, blocks, roster changes, log records and snapshot hashes.
-//
-// All integers are big-endian. Decoders accept any input and return an error for malformed data.
-// A Block and a Genesis are immutable once built and may be shared between goroutines.
 package chain
 
 import (

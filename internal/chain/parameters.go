@@ -74,7 +74,7 @@ type Parameters struct {
 	// Proposers is the number of validators that race at every height. More than 1 costs latency
 	// and CPU; it exists to make conflicting transfers meet in rival blocks. See journal/transfer-path.md.
 	Proposers int `json:"proposers"`
-	// ShortTerms bounds a sick proposer's harm by a term of 4 heights, instead of fencing it. That spares the
+	// ShortTerms bounds a degraded proposer's harm by a term of 4 heights, instead of fencing it. That spares the
 	// takeover's ballot of votes. It is off because every change of term moves the transfers' routes, which costs
 	// latency while all is well. Turn it on in the simulator to compare the two. See journal/sick-proposers.md.
 	ShortTerms bool `json:"short_terms,omitempty"`

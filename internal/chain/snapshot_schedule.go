@@ -12,8 +12,9 @@ const (
 	minSnapshotBytes, largeSnapshotBytes     = 24 << 20, 64 << 20
 	blockBytesPerAccount, minBytesPerAccount = 24, 3
 	minSnapshotStep                          = 128
-	// accountsPerDelay is the number of accounts that are hashed within 2*Depth blocks.
-	accountsPerDelay = 1 << 24
+	// The delay is 2*Depth blocks up to maxShortDelayAccounts. Above that it is at least twice as long, and 2*Depth for each
+	// accountsPerDelay. A longer one spreads the hashing over more blocks, and makes a new or restarted node replay more.
+	maxShortDelayAccounts, accountsPerDelay = 1 << 22, 1 << 24
 	// accountsPerIntervalBlock is the number of accounts for each block between the snapshots of an idle chain.
 	accountsPerIntervalBlock, maxDefaultSnapshotInterval = 2048, 16384
 )
@@ -23,6 +24,9 @@ const (
 func (p Parameters) ScheduleSnapshots(accountCount int, isIntervalFixed bool) Parameters {
 	accounts := uint64(accountCount)
 	delay := 2 * p.Depth * roundUpToPowerOfTwo((accounts+accountsPerDelay-1)/accountsPerDelay)
+	if accounts > maxShortDelayAccounts {
+		delay = max(delay, 4*p.Depth)
+	}
 	if isIntervalFixed {
 		delay = min(delay, p.SnapshotInterval/2)
 	} else {

@@ -12,7 +12,7 @@ import (
 //	transferTag            from(4) to(4) amount(8) nonce(8) signature(64)
 //	referencedTransferTag  reference(8), which is not 0, and the same fields
 //	openingTag             reference(8) publicKey(32) and the same fields, with Transfer.OpenedAccount for to
-//	keyReplacementTag      reference(8) publicKey(32) and the same fields
+//	keyedTag               reference(8) publicKey(32) and the same fields: a key replacement, or a transfer to an opened account
 //
 // If the tag has senderKeyFlag, Transfer.SenderKey precedes those fields.
 type transactionTag uint8
@@ -21,7 +21,7 @@ const (
 	transferTag transactionTag = iota + 1
 	referencedTransferTag
 	openingTag
-	keyReplacementTag
+	keyedTag
 
 	senderKeyFlag transactionTag = 0x80
 )
@@ -46,7 +46,7 @@ func (t *Transfer) getTag() (tag transactionTag) {
 	case t.To == NewAccount:
 		return tag | openingTag
 	}
-	return tag | keyReplacementTag
+	return tag | keyedTag
 }
 
 // getPrefixSize returns the number of bytes before the four fields, the tag included.

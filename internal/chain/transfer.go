@@ -15,6 +15,7 @@ const (
 	referenceSize       = 8
 	signingTag          = "SNT1"
 	referenceSigningTag = "SNT2"
+	keyedSigningTag     = "SNT3"
 	openingSigningTag   = "SNA1"
 	keySigningTag       = "SNK1"
 	signedGenesisSize   = 16
@@ -28,8 +29,13 @@ const NewAccount = math.MaxUint32
 
 // Payment is a transfer without its signature. Equal Payments are the same transfer.
 //
-// One with a PublicKey is an account change. It opens an account with that key and pays it Amount if To is NewAccount.
-// Otherwise it replaces the key of From; To is then From, and Amount is 0.
+// The meaning of a PublicKey depends on To:
+//
+//	NewAccount     an opening, which creates an account with that key and pays it Amount
+//	From           a replacement of the key of From, with an Amount of 0
+//	another index  a transfer to the account that was opened with that key
+//
+// A transfer to an opened account needs the key, since a recovery can give its index to another owner. No other transfer has one.
 type Payment struct {
 	From, To      uint32
 	Amount, Nonce uint64
@@ -40,7 +46,9 @@ type Payment struct {
 }
 
 // IsAccountChange reports whether p opens an account or replaces a key.
-func (p Payment) IsAccountChange() bool { return !p.PublicKey.IsZero() }
+func (p Payment) IsAccountChange() bool {
+	return !p.PublicKey.IsZero() && (p.To == NewAccount || p.To == p.From)
+}
 
 // IsOpening reports whether p opens an account.
 func (p Payment) IsOpening() bool { return p.To == NewAccount && p.IsAccountChange() }
@@ -49,8 +57,8 @@ func (p Payment) IsOpening() bool { return p.To == NewAccount && p.IsAccountChan
 func (p Payment) IsKeyReplacement() bool { return p.IsAccountChange() && p.To != NewAccount }
 
 func (p Payment) checkKeyReplacement() error {
-	if p.IsKeyReplacement() && (p.To != p.From || p.Amount != 0) {
-		return fmt.Errorf("the replacement of the key of account %d pays %d to account %d, expected 0 to itself", p.From, p.Amount, p.To)
+	if p.IsKeyReplacement() && p.Amount != 0 {
+		return fmt.Errorf("the replacement of the key of account %d pays %d, expected 0", p.From, p.Amount)
 	}
 	return nil
 }
@@ -92,7 +100,7 @@ func (p Payment) RestoresGenesisKey(accounts Accounts) bool {
 
 // GetMinFormat returns the lowest format whose blocks can hold t.
 func (t *Transfer) GetMinFormat() FormatVersion {
-	if t.Reference != 0 || t.IsAccountChange() || !t.SenderKey.IsZero() {
+	if t.Reference != 0 || !t.PublicKey.IsZero() || !t.SenderKey.IsZero() {
 		return Format1
 	}
 	return Format0
@@ -128,9 +136,9 @@ func (p Payment) appendFields(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(buffer, p.Nonce)
 }
 
-// appendIdentity appends the four fields, then the reference unless p is a transfer without one, then the key if p has one.
+// appendIdentity appends the four fields, then the reference if p has one or a key, then the key if p has one.
 func (p Payment) appendIdentity(buffer []byte) []byte {
-	if buffer = p.appendFields(buffer); p.Reference != 0 || p.IsAccountChange() {
+	if buffer = p.appendFields(buffer); p.Reference != 0 || !p.PublicKey.IsZero() {
 		buffer = p.PublicKey.AppendEncoded(binary.BigEndian.AppendUint64(buffer, p.Reference))
 	}
 	return buffer
@@ -151,14 +159,17 @@ func readNonceKey(data []byte) NonceKey {
 //
 //	"SNT1" genesisHash(16) from(4) to(4) amount(8) nonce(8)               a transfer
 //	"SNT2" genesisHash(8) reference(8) from(4) to(4) amount(8) nonce(8)   a transfer with a reference
-//	"SNA1" genesisHash(8) SHA-256(from to amount nonce reference key)     an opening
+//	"SNT3" genesisHash(8) SHA-256(from to amount nonce reference key)     a transfer to an opened account
+//	"SNA1" and the same                                                   an opening
 //	"SNK1" and the same                                                   a key replacement
 func (p Payment) SignedBytes(genesisHash Hash) (message [SignedSize]byte) {
 	switch {
-	case p.IsAccountChange():
-		tag, hash := keySigningTag, ComputeHash(p.appendIdentity(make([]byte, 0, keyedFieldsSize)))
+	case !p.PublicKey.IsZero():
+		tag, hash := keyedSigningTag, ComputeHash(p.appendIdentity(make([]byte, 0, keyedFieldsSize)))
 		if p.IsOpening() {
 			tag = openingSigningTag
+		} else if p.IsKeyReplacement() {
+			tag = keySigningTag
 		}
 		_ = append(append(append(message[:0], tag...), genesisHash[:SignedSize-len(tag)-len(hash)]...), hash[:]...)
 	case p.Reference == 0:

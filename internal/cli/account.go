@@ -21,7 +21,8 @@ func newAccountOpenCommand(app *application) *cobra.Command {
 		Use:   "open --from A --public-key HEX [--amount N]",
 		Short: "Open and fund an account for a public key, and print its index",
 		Long: `Opens an account for a public key, pays it the amount, and returns once it can spend.
-If A has opened an account for that key before, it prints that one. So an interrupted command can be run again.`,
+A key opens only one account. If A has opened it before, the command prints that one, so an interrupted command can be run again.
+Keep the key with the index: every transfer to the account names it with --to-key, also after a set-key.`,
 		Example: "  snownet account open --from 1 --public-key $(snownet keys generate alice.key) --amount 500",
 		Args:    cobra.NoArgs,
 	}
@@ -35,7 +36,7 @@ If A has opened an account for that key before, it prints that one. So an interr
 			return newUsageError("--from and --public-key are required")
 		} else if opening.Amount, err = parseDecimalArgument("--amount", *amount); err != nil {
 			return err
-		} else if opening.PublicKey, err = parsePublicKey(*publicKey); err != nil {
+		} else if opening.PublicKey, err = parsePublicKey("--public-key", *publicKey); err != nil {
 			return err
 		}
 		return sender.sendPayment(app, command, opening, *from)
@@ -58,7 +59,7 @@ commands sign for the account only with --key-file. If the account has the key a
 		if *publicKey == "" {
 			return newUsageError("--public-key is required")
 		}
-		key, err := parsePublicKey(*publicKey)
+		key, err := parsePublicKey("--public-key", *publicKey)
 		if err != nil {
 			return err
 		}
@@ -67,13 +68,13 @@ commands sign for the account only with --key-file. If the account has the key a
 	return command
 }
 
-func parsePublicKey(text string) (chain.PublicKey, error) {
+func parsePublicKey(flagName, text string) (chain.PublicKey, error) {
 	key, err := client.ParsePublicKey(text)
 	if err == nil {
 		err = signature.CheckPublicKey(key.Bytes())
 	}
 	if err != nil {
-		return key, newUsageError("--public-key: %w", err)
+		return key, newUsageError("%s: %w", flagName, err)
 	}
 	return key, nil
 }

@@ -29,7 +29,7 @@ import (
 // agentTasks lists all the tasks that an agent runs.
 var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), generate.ListTasks(), backup.ListTasks(),
 	[]host.AnyTask{observe.ReadHeadTask, observe.ReadHeaderTask, observe.ReadHistoryHeadTask, observe.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask, ledgerclient.UnfinishedReplaysTask},
-	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, observe.VerifyHistoryTask},
+	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, host.ListLoggedTask, host.ReplayLogTask, observe.VerifyHistoryTask},
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask, profiling.Task},
 	[]host.AnyTask{host.MigrateTask, host.ConfigureTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask})
 

@@ -31,7 +31,7 @@ serves one of the blocks. 'snownet status' names the heights that no node holds.
 			return cobra.MinimumNArgs(1)(command, arguments)
 		},
 	}
-	force := command.Flags().Bool("force", false, "discard although a node that does not answer may hold the blocks")
+	force := command.Flags().Bool("force", false, "discard although a log, a drained node or a node that does not answer may hold the blocks")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return app.runOnNetwork(command, time.Minute, func(ctx context.Context, network *apply.Executor) error {
 			if err := cluster.Discard(ctx, network, heights, *force); err != nil {

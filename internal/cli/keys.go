@@ -1,20 +1,24 @@
 package cli
 
 import (
+	"bufio"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/payments/keys"
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
@@ -52,24 +56,35 @@ func exportKeys(app *application, command *cobra.Command, arguments []string) er
 		return err
 	} else if index := slices.IndexFunc(accounts, func(account uint32) bool { return !held.Contains(account) }); index >= 0 {
 		return fmt.Errorf("account %d: %w", accounts[index], ledgerclient.ErrKeyNotHeld)
-	} else if len(arguments) == 0 {
-		accounts = slices.Collect(held.All())
 	}
 	seed, err := network.GetAccountSeed()
 	if err != nil {
 		return err
 	}
-	type accountKey struct {
-		Account uint32 `json:"account"`
-		Seed    string `json:"seed"`
+	selected := slices.Values(accounts)
+	if len(arguments) == 0 {
+		selected = held.All()
 	}
-	exported := make([]accountKey, len(accounts))
-	for position, account := range accounts {
+	app.printedResult = true
+	return writeKeys(app.stdout, seed, selected)
+}
+
+// writeKeys writes the document that printResult would, in constant memory.
+func writeKeys(output io.Writer, seed keys.Seed, accounts iter.Seq[uint32]) error {
+	writer := bufio.NewWriterSize(output, 1<<16)
+	text, separator, suffix := []byte("{\n  \"keys\": ["), "", "]\n}\n"
+	for account := range accounts {
 		accountSeed := seed.DeriveAccountSeed(account)
-		exported[position] = accountKey{account, hex.EncodeToString(accountSeed[:])}
+		text = strconv.AppendUint(append(append(text, separator...), "\n    {\n      \"account\": "...), uint64(account), 10)
+		text = hex.AppendEncode(append(text, ",\n      \"seed\": \""...), accountSeed[:])
+		text = append(text, "\"\n    }"...)
+		if _, err := writer.Write(text); err != nil {
+			return err
+		}
+		text, separator, suffix = text[:0], ",", "\n  ]\n}\n"
 	}
-	app.json = true // Keys have no other format.
-	return app.printResult(map[string]any{"keys": exported}, "")
+	_, _ = writer.Write(append(text, suffix...)) // Flush reports an error.
+	return writer.Flush()
 }
 
 // generateKey never replaces a file, which may hold the only copy of another key.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/payments/ledger"
@@ -47,7 +48,7 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 			return cobra.NoArgs(command, arguments)
 		},
 	}
-	command.AddCommand(newRecoveryTipCommand(app))
+	command.AddCommand(newRecoveryTipCommand(app), newReplayLogCommand(app))
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
 	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` or nodes that do not answer and never run again")
@@ -86,6 +87,17 @@ func newRecoveryTipCommand(app *application) *cobra.Command {
 		Short: "Verify a stopped node's chain for another process's recover", Example: "  snownet recover " + recovery.TipCommandName + " --dir /var/lib/snownet < request.json",
 		RunE: func(*cobra.Command, []string) error {
 			return recovery.ServeTip(app.environment, ledger.DefaultRuleTable(), app.directory, app.stdin, app.stdout)
+		},
+	}
+}
+
+// newReplayLogCommand returns the command with which a host makes a release execute the blocks of a log.
+func newReplayLogCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use: host.ReplayLogCommandName, Hidden: true, Args: cobra.NoArgs,
+		Short: "Add the blocks of a stopped node's log to its history, for another process", Example: "  snownet recover " + host.ReplayLogCommandName + " --dir /var/lib/snownet < request.json",
+		RunE: func(command *cobra.Command, _ []string) error {
+			return host.NewLocal(host.Options{RootDirectory: app.directory, Environment: app.environment}).ServeReplayLog(command.Context(), app.stdin, app.stdout)
 		},
 	}
 }

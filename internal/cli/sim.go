@@ -21,7 +21,7 @@ const (
 	maxSimulatedNodes = 10_000
 	maxSimulatedRate  = 200_000
 
-	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a sick one"
+	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a degraded one"
 	timingUsage     = "change a duration of the engine, as NAME=DURATION; an unknown NAME lists them all"
 )
 

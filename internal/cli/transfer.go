@@ -22,9 +22,9 @@ import (
 const accountCommandTimeout = 30 * time.Second
 
 func newTransferCommand(app *application) *cobra.Command {
-	var from, to, amount string
+	var from, to, receiverKey, amount string
 	command := &cobra.Command{
-		Use:   "transfer --from A --to B --amount N [--nonce N] [--reference N]",
+		Use:   "transfer --from A --to B [--to-key HEX] --amount N [--nonce N] [--reference N]",
 		Short: "Sign and send one transfer, and wait for its answer",
 		Long:  "Sign and send one transfer, and wait for its answer. The exit status is 0 only if it is accepted.",
 		Example: `  snownet transfer --from 1 --to 2 --amount 250
@@ -34,6 +34,7 @@ func newTransferCommand(app *application) *cobra.Command {
 	// The flags are strings because integer flags would read 010 as octal.
 	command.Flags().StringVar(&from, "from", "", "the paying `account`: an index or a customer's name")
 	command.Flags().StringVar(&to, "to", "", "the receiving `account`: an index or a customer's name")
+	command.Flags().StringVar(&receiverKey, "to-key", "", "the public key with which the receiver was opened, as 64 `hex`adecimal digits; only an opened account needs it")
 	command.Flags().StringVar(&amount, "amount", "", "`integer` number of minor units")
 	sender := addSenderFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -43,6 +44,11 @@ func newTransferCommand(app *application) *cobra.Command {
 		var payment chain.Payment
 		if payment.Amount, err = parseDecimalArgument("--amount", amount); err != nil {
 			return err
+		}
+		if command.Flags().Changed("to-key") {
+			if payment.PublicKey, err = parsePublicKey("--to-key", receiverKey); err != nil {
+				return err
+			}
 		}
 		return sender.sendPayment(app, command, payment, from, to)
 	}
@@ -88,7 +94,7 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 	ledger, err := app.openLedger(network)
 	if err != nil {
 		return err
-	} else if err := f.chooseKey(ledger, payment.From); err != nil {
+	} else if err := cmp.Or(checkReceiverKeyFlag(command, payment, ledger.Genesis), f.chooseKey(ledger, payment.From)); err != nil {
 		return err
 	}
 	send := ledger.SendNewPayment
@@ -113,6 +119,19 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 		return err
 	}
 	return checkReceipt(ctx, receipt)
+}
+
+// checkReceiverKeyFlag fails unless --to-key is given exactly for a transfer to another account that is not in the genesis.
+func checkReceiverKeyFlag(command *cobra.Command, payment chain.Payment, genesis *chain.Genesis) error {
+	isRequired := int(payment.To) >= genesis.AccountCount && payment.To != payment.From && !payment.IsOpening()
+	switch isGiven := command.Flags().Changed("to-key"); {
+	case isRequired && !isGiven:
+		return newUsageError("account %d is an opened account, and a recovery or a restore can give its index to another owner; "+
+			"pass the --public-key of the intended receiver's `account open` as --to-key", payment.To)
+	case isGiven && !isRequired:
+		return newUsageError("--to-key does not apply, since account %d is in the genesis or is the sender", payment.To)
+	}
+	return nil
 }
 
 // chooseKey makes ledger sign for account with the key of --key-file, or checks that the directory derives a key for it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -32,6 +33,7 @@ type backfillWorker struct {
 	isArchive     func() bool
 	canBackfill   func() bool
 	endFirstCheck func()
+	hasTried      *atomic.Bool
 	timer         coarseTimer
 	health        *healthMonitor
 	logger        *slog.Logger
@@ -57,6 +59,7 @@ func (w *backfillWorker) run(ctx context.Context) error {
 		head := w.history.GetNewestRange().Last
 		stored := w.listRangesUpTo(head)
 		err := errors.Join(checkErr, w.fillGaps(ctx))
+		w.hasTried.Store(true)
 		needsCheck = needsCheck || len(interval.Subtract(w.listRangesUpTo(head), stored)) > 0
 		switch {
 		case err == nil || ctx.Err() != nil:

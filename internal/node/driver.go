@@ -53,6 +53,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 		config.RootHeader = &header
 	}
 	runner := &engineRunner{network: s.network, tracer: &n.tracer, metrics: n.metrics, queues: newWorkQueues(), startedAt: time.Now(), bootClock: n.bootClock, engine: engine.New(config, state), epochFilter: &s.epochFilter}
+	runner.rules = &n.health.rules
 	runner.engine.SetSignatureCheck(n.verifier.VerifyAll)
 	runner.updateProfiles(0)
 	runner.engine.SetRosterUnverified(discoveryReason)
@@ -139,7 +140,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	d.publisher.refreshHealth = supervisor.refreshHealth
 	backfill := &backfillWorker{
 		backfiller: s.backfiller, states: s.loader.states, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
-		endFirstCheck: n.endFirstCheck, timer: s.network, health: n.health, logger: n.logger,
+		endFirstCheck: n.endFirstCheck, hasTried: &s.hasTriedBackfill, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{
 		key: s.self.ID, epochs: n.epochs, history: n.storage.History, syncer: s.loader.syncer,

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowena.example/snownet/internal/node/p2p"
@@ -24,6 +25,8 @@ type engineRunner struct {
 	bootClock clock.BootClock
 	// epochFilter is applied under the mutex, so that no packet renews a claim after its retraction.
 	epochFilter *epochFilter
+	// rules is written only under the mutex.
+	rules *atomic.Pointer[ruleView]
 
 	mutex  sync.Mutex
 	engine *engine.Engine
@@ -146,6 +149,7 @@ func (r *engineRunner) queueWork(output *engine.Output) {
 		r.queues.log.push(newLogBatch(output))
 	}
 	if len(output.Executed) > 0 || len(output.Decided)+len(output.Refused) > 0 {
+		r.rules.Store(newRuleView(r.engine.GetState())) // No status may be older than an answer.
 		r.queues.publications.push(newPublication(output, r.engine.GetState()))
 	}
 	r.queues.verifications.push(output.Jobs...)

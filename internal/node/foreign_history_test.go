@@ -21,6 +21,20 @@ import (
 // at forkHeight is altered in the lowest segment. The segment above that begins at ownHeight.
 func restartWithForeignHistory(t *testing.T, forkHeight, ownHeight uint64, alter func(*chain.Header)) *testNode {
 	t.Helper()
+	return restartWithHistory(t, func(blocks []chain.ExecutedBlock) [][]chain.ExecutedBlock {
+		return [][]chain.ExecutedBlock{append(blocks[:forkHeight-1:forkHeight-1], alterBlock(blocks[forkHeight-1], alter)), blocks[ownHeight-1:]}
+	})
+}
+
+func alterBlock(block chain.ExecutedBlock, alter func(*chain.Header)) chain.ExecutedBlock {
+	header := block.Header
+	alter(&header)
+	return chain.ExecutedBlock{Block: chain.NewBlock(header, nil, block.Transfers), Outcomes: block.Outcomes}
+}
+
+// restartWithHistory replaces the only node's history by the runs of blocks that buildRuns derives from it.
+func restartWithHistory(t *testing.T, buildRuns func([]chain.ExecutedBlock) [][]chain.ExecutedBlock) *testNode {
+	t.Helper()
 	network := newTestNetwork(t, 1)
 	archive := network.nodes[0]
 	archive.config.Archive = true
@@ -38,12 +52,9 @@ func restartWithForeignHistory(t *testing.T, forkHeight, ownHeight uint64, alter
 	}
 	network.stopNodes(archive)
 
-	header := blocks[forkHeight-1].Header
-	alter(&header)
-	foreign := append(blocks[:forkHeight-1:forkHeight-1], chain.ExecutedBlock{Block: chain.NewBlock(header, nil, blocks[forkHeight-1].Transfers), Outcomes: blocks[forkHeight-1].Outcomes})
 	historyDirectory := filepath.Join(archive.config.DataDirectory, "history")
 	require.NoError(t, statefile.RemoveMatching(vfs.OS{}, historyDirectory, `[0-9].*|checked`))
-	for _, run := range [][]chain.ExecutedBlock{foreign, blocks[ownHeight-1:]} {
+	for _, run := range buildRuns(blocks) {
 		sourceDirectory := t.TempDir()
 		require.NoError(t, store.Use(sourceDirectory, store.Options{}, func(source *store.Store) error {
 			for _, block := range run {
@@ -60,6 +71,22 @@ func restartWithForeignHistory(t *testing.T, forkHeight, ownHeight uint64, alter
 func TestHistoryOfAnotherNetworkIsQuarantinedBeforeServing(t *testing.T) {
 	archive := restartWithForeignHistory(t, 1, 3, func(header *chain.Header) { header.Parent[0]++ })
 	require.True(t, hasWarning(archive.node.GetStatus(), "another chain"))
+	require.False(t, archive.node.storage.History.HoldsHeight(1))
+}
+
+func TestSnapshotHashInAnotherNetworksHistoryDoesNotDelayTheStart(t *testing.T) {
+	archive := restartWithHistory(t, func(blocks []chain.ExecutedBlock) [][]chain.ExecutedBlock {
+		parent := chain.Hash{1}
+		for index, block := range blocks {
+			blocks[index] = alterBlock(block, func(header *chain.Header) {
+				if header.Parent = parent; !header.SnapshotHash.IsZero() {
+					header.SnapshotHash[0]++
+				}
+			})
+			parent = blocks[index].ID
+		}
+		return [][]chain.ExecutedBlock{blocks}
+	})
 	require.False(t, archive.node.storage.History.HoldsHeight(1))
 }
 

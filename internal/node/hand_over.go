@@ -59,6 +59,12 @@ func (h *handOver) reset() {
 func (h *handOver) run(ctx context.Context) {
 	defer close(h.done)
 	defer h.warning.Store(nil)
+	// Nothing reads the quarantine of a drained node, which may hold last copies, as after a forced resync.
+	for s := h.session; s.node.isArchive() && !s.hasTriedBackfill.Load() && s.node.storage.History.MayBackfillFromQuarantine(); {
+		if h.warning.Store(new("the drain waits until the node has restored the blocks of its quarantine")); !clock.Sleep(ctx, superviseInterval) {
+			return
+		}
+	}
 	// No peer counts this node as a copy of a later block.
 	lastHeight, successorSeenAt := h.session.node.storage.History.GetNewestRange().Last, time.Now()
 	for interval := minHandOverInterval; ; interval = min(2*interval, maxHandOverInterval) {

@@ -67,6 +67,8 @@ type healthMonitor struct {
 	// syncError is the failure of the last sync step, or nil.
 	syncError      atomic.Pointer[error]
 	lastSuspension atomic.Pointer[suspension]
+	// drainingPayments has the pending transfers of a draining node, unless they are too many. It is nil for any other.
+	drainingPayments atomic.Pointer[[]chain.Payment]
 	// newestSnapshot is nil until the node has loaded or reached a scheduled snapshot.
 	newestSnapshot atomic.Pointer[snapshotHash]
 	// rules is nil until the first driver runs.

@@ -16,11 +16,8 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-const (
-	// namesakeInterval is far below the time that a second process needs to replace the first in the roster.
-	namesakeInterval     = 200 * time.Millisecond
-	namesakeProbeTimeout = 2 * time.Second
-)
+// duplicateProbeTimeout is how long a node that has left a dead machine waits before it publishes its new address.
+const duplicateProbeTimeout = 2 * time.Second
 
 // ListMembers implements api.Backend.
 func (n *Node) ListMembers() (members []client.Member, height uint64, err error) {
@@ -77,27 +74,21 @@ func (n *Node) BeginDrain(token string) error {
 	return nil
 }
 
-// watchNamesakes fails if another process with this node's name runs, and started first. The two would
+// checkDuplicate fails if duplicate is a running process with this node's name that started first. The two would
 // otherwise replace each other in the roster without end. Both compare the same two start times, so
 // exactly one exits, whatever their clocks.
-func (s *session) watchNamesakes(ctx context.Context) error {
+func (n *Node) checkDuplicate(ctx context.Context, duplicate p2p.Peer) error {
 	// The transport uses no proxy, and keeps no connection.
-	httpClient := credential.Connector{Dialer: s.node.transport, Source: s.node.access.source}.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
-	httpClient.Timeout = namesakeProbeTimeout
-	for s.network.Sleep(ctx, namesakeInterval) {
-		namesake, found := s.network.TakeNamesake()
-		if !found {
-			continue
-		}
-		other, err := client.New(namesake.APIURL).WithHTTPClient(httpClient).GetStatus(ctx)
-		switch startedAtUnixMs := s.node.startedAt.UnixMilli(); {
-		case err != nil || other.Name != s.self.Name || other.GenesisHash != s.node.config.GenesisHash.String() || other.Health == client.HealthDraining:
-			// The record is that of an earlier process.
-		case other.StartedAtUnixMs < startedAtUnixMs:
-			return fmt.Errorf("duplicate node: another process named %s already runs at %s; stop it, or give this one its own name and an empty data directory", other.Name, namesake.APIURL)
-		case other.StartedAtUnixMs > startedAtUnixMs:
-			s.node.logger.Warn("duplicate node: a later process has this node's name, and is expected to exit", "api_url", namesake.APIURL)
-		}
+	httpClient := credential.Connector{Dialer: n.transport, Source: n.access.source}.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
+	httpClient.Timeout = duplicateProbeTimeout
+	other, err := client.New(duplicate.APIURL).WithHTTPClient(httpClient).GetStatus(ctx)
+	switch startedAtUnixMs := n.startedAt.UnixMilli(); {
+	case err != nil || other.Name != n.config.Name || other.GenesisHash != n.config.GenesisHash.String() || other.Health == client.HealthDraining:
+		// The record is that of an earlier process.
+	case other.StartedAtUnixMs < startedAtUnixMs:
+		return fmt.Errorf("duplicate node: another process named %s already runs at %s; stop it, or give this one its own name and an empty data directory", other.Name, duplicate.APIURL)
+	case other.StartedAtUnixMs > startedAtUnixMs:
+		n.logger.Warn("duplicate node: a later process has this node's name, and is expected to exit", "api_url", duplicate.APIURL)
 	}
 	return nil
 }

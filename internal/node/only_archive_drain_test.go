@@ -9,6 +9,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
@@ -34,6 +36,32 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 	require.Len(t, successors, 1)
 	require.True(t, successors[0].node.storage.History.HoldsHeight(accepted.Height))
 	others[0].waitForArchives(successors[0].config.Name)
+}
+
+// A forced resync leaves the whole history in the quarantine.
+func TestDrainingArchiveFirstRestoresTheBlocksOfItsQuarantine(t *testing.T) {
+	network := newTestNetwork(t, 4)
+	archive, others := network.nodes[0], network.nodes[1:]
+	archive.config.Archive = true
+	for _, node := range others {
+		node.retentionBytes = 8 << 10
+	}
+	network.startNodes(network.nodes...)
+	accepted := archive.expectResult(firstPayment, client.StatusAccepted, 0)
+	stopLoad := others[0].startLoad()
+	for _, node := range others {
+		node.waitUntilPruned(accepted.Height)
+	}
+	stopLoad()
+	network.stopNodes(archive)
+	require.NoError(t, store.QuarantineHistory(vfs.OS{}, archive.config.DataDirectory))
+	others[0].setControl(nodeconfig.Control{Archive: true})
+	others[0].waitForArchives(archive.config.Name, others[0].config.Name)
+
+	network.startNodes(archive)
+	archive.setControl(nodeconfig.Control{Drain: true, Archive: true})
+	require.NoError(t, archive.waitForExit())
+	require.True(t, others[0].node.storage.History.HoldsHeight(accepted.Height))
 }
 
 func TestOnlyArchiveLeavesWithoutASuccessorOnceItIsDemoted(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain/activation"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -21,6 +22,10 @@ type ruleView struct {
 	members  *roster.Roster
 	height   uint64
 	highest  chain.RuleVersion
+}
+
+func newRuleView(state *execution.State) *ruleView {
+	return &ruleView{state.Schedule, state.Roster, state.Height, state.GetHighestRules()}
 }
 
 // findValidatorName returns the name of a member of the roster, or "".
@@ -48,7 +53,7 @@ func (s *ruleSupervisor) superviseRules(servesReads bool) (err error) {
 	request := s.control.Load().RuleRequest
 	s.runner.inspect(func(e *engine.Engine, _ time.Duration) {
 		state := e.GetState()
-		s.health.rules.Store(&ruleView{state.Schedule, state.Roster, state.Height, state.GetHighestRules()})
+		s.health.rules.Store(newRuleView(state))
 		changes, err = state.ListRuleChanges(s.self, request.Version, request.Height), state.CheckNextRules()
 	})
 	if len(changes) > 0 && servesReads && time.Since(s.submittedAt) >= ruleChangeInterval {

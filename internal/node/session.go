@@ -35,6 +35,8 @@ type session struct {
 	remoteHistory *statesync.RemoteHistory
 	pruner        *statesync.Pruner
 	handOver      *handOver
+	// hasTriedBackfill is set once the first attempt to fill the history's gaps has ended.
+	hasTriedBackfill atomic.Bool
 	// adoptedHeights is the operator's pending request to adopt withheld blocks.
 	adoptedHeights atomic.Pointer[interval.Range]
 	// loader is set before the first driver.
@@ -55,7 +57,7 @@ func (n *Node) runSession(ctx context.Context) error {
 		},
 		ListenAddress: n.config.PeerAddress, BootstrapAddresses: n.config.BootstrapAddresses,
 		Files: n.stateFiles, PeerFile: filepath.Join(n.config.DataDirectory, nodeconfig.PeerFileName), EmulatedRoundTrips: n.config.GetEmulatedRoundTrips(),
-		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, Transport: n.transport, Logger: n.logger,
+		ReceiveInterval: n.config.GetReceiveInterval(), GetRoster: n.getCurrentRoster, CheckDuplicate: n.checkDuplicate, Transport: n.transport, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -81,7 +83,6 @@ func (n *Node) runSession(ctx context.Context) error {
 	group.Go(func() error { return network.Run(ctx, n.newHandlers()) })
 	watcher := &diskWatcher{storage: n.storage, timer: network, health: n.health}
 	group.Go(func() error { return watcher.run(ctx) })
-	group.Go(func() error { return s.watchNamesakes(ctx) })
 	group.Go(func() error { return s.verifyEpochClaims(ctx) })
 	group.Go(func() error { return s.maintainArchiveEntry(ctx) })
 	group.Go(func() error { return s.runPruner(ctx) })
@@ -136,6 +137,7 @@ func (s *session) runDrivers(ctx context.Context) error {
 	states := storedstate.Reader{Genesis: n.genesis, Accounts: n.accounts, Store: n.storage, RuleTable: n.ruleTable}
 	s.loader = &stateLoader{states: states, storage: n.storage, remoteHistory: s.remoteHistory, health: n.health, logger: n.logger}
 	s.loader.syncer = statesync.NewSyncer(s.syncClient, n.storage, n.epochs, n.genesis.Parameters, s.loader.checkSnapshot, n.logger)
+	s.loader.restoreLoggedBlocks(ctx)
 	if err := s.loader.importSnapshotFile(ctx, n.config.SnapshotFile); err != nil {
 		return err
 	}

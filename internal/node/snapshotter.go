@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,9 +23,11 @@ import (
 const (
 	// checkpointInterval is the pause between checks of the log's length.
 	checkpointInterval = time.Second
-	// snapshotBytesPerSecond paces the encoding and the write of a snapshot, which then take about 4% of a core.
-	snapshotBytesPerSecond = 12 << 20
-	snapshotBurstBytes     = 256 << 10
+	// Every validator writes the same snapshot at the same time, so each takes snapshotWriteSeconds for it, within
+	// these rates. The highest takes about 4% of a core. See journal/paged-state.md.
+	snapshotWriteSeconds                                 = 10
+	minSnapshotBytesPerSecond, maxSnapshotBytesPerSecond = 4 << 20, 12 << 20
+	snapshotBurstBytes                                   = 256 << 10
 )
 
 // snapshotter stores the scheduled snapshots, and checkpoints between them.
@@ -38,6 +41,8 @@ type snapshotter struct {
 	health     *healthMonitor
 	metrics    *metricSet
 	logger     *slog.Logger
+	// isSavingScheduled says that a scheduled snapshot is about to prune the log.
+	isSavingScheduled atomic.Bool
 }
 
 // runSnapshots encodes, hashes and stores each snapshot. Storing one prunes the log.
@@ -47,9 +52,11 @@ func (s *snapshotter) runSnapshots(ctx context.Context) error {
 		if states == nil {
 			return nil
 		}
+		s.isSavingScheduled.Store(true)
 		if err := s.saveSnapshot(ctx, states[len(states)-1]); err != nil {
 			return err
 		}
+		s.isSavingScheduled.Store(false)
 	}
 }
 
@@ -74,7 +81,7 @@ func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 	var checkpointHeight uint64
 	for s.timer.Sleep(ctx, checkpointInterval) {
 		// The scheduled snapshots bound a log of accepted blocks by themselves, if they are spaced by bytes.
-		if !s.storage.Log.NeedsCheckpoint(2 * int64(s.parameters.SnapshotBytes)) {
+		if s.isSavingScheduled.Load() || !s.storage.Log.NeedsCheckpoint(2*int64(s.parameters.SnapshotBytes)) {
 			continue
 		}
 		var state *execution.State
@@ -127,7 +134,7 @@ func (s *snapshotter) saveSnapshot(ctx context.Context, state *execution.State) 
 	}
 
 	startedAt := time.Now()
-	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer) io.Writer { return s.newPacedWriter(ctx, output) })
+	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer, size int64) io.Writer { return s.newPacedWriter(ctx, output, size) })
 	switch {
 	case storage.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
@@ -148,9 +155,10 @@ type pacedWriter func(data []byte) (int, error)
 
 func (w pacedWriter) Write(data []byte) (int, error) { return w(data) }
 
-// newPacedWriter limits a snapshot to snapshotBytesPerSecond, until the next scheduled one waits behind it.
-func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer) pacedWriter {
-	limiter := rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)
+// newPacedWriter limits the rate of a snapshot of size bytes, until the next scheduled one waits behind it.
+func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer, size int64) pacedWriter {
+	bytesPerSecond := min(max(size/snapshotWriteSeconds, minSnapshotBytesPerSecond), maxSnapshotBytesPerSecond)
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), snapshotBurstBytes)
 	return func(data []byte) (int, error) {
 		for part := range slices.Chunk(data, snapshotBurstBytes) {
 			if !s.queue.isEmpty() {

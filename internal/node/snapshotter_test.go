@@ -1,12 +1,18 @@
 package node
 
 import (
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 )
 
 func TestLongLogIsPrunedAtACheckpointThatSurvivesARestart(t *testing.T) {
@@ -86,4 +92,31 @@ func TestSnapshotsAreSpacedByTheBytesOfBlocksAcrossRestartsAndJoins(t *testing.T
 		}
 	}
 	require.Len(t, counts, 2, "some steps must have a snapshot, and some none")
+}
+
+func TestNoCheckpointIsWrittenBesideAScheduledSnapshot(t *testing.T) {
+	const snapshotInterval = 100
+	network := newTestNetworkWithInterval(t, 3, snapshotInterval)
+	node, isReleased := network.nodes[2], make(chan struct{})
+	var isBlocked atomic.Bool
+	var laterWriteCount atomic.Int64
+	node.logSegmentBytes, node.files = 512, hookedFiles{vfs.OS{}, func(path string) error {
+		if filepath.Base(filepath.Dir(path)) != storage.SnapshotDirectoryName {
+			return nil
+		}
+		if height, _ := strconv.Atoi(strings.TrimSuffix(filepath.Base(path), vfs.TemporarySuffix)); height == snapshotInterval {
+			isBlocked.Store(true)
+			<-isReleased
+		} else if height > snapshotInterval {
+			laterWriteCount.Add(1)
+		}
+		return nil
+	}}
+	network.startNodes(network.nodes...)
+	defer close(isReleased)
+	network.nodes[0].startLoad()
+	node.waitForHeight(2 * snapshotInterval)
+	require.True(t, isBlocked.Load())
+	require.True(t, node.node.storage.Log.NeedsCheckpoint(0))
+	require.Zero(t, laterWriteCount.Load())
 }

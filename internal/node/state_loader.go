@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -42,6 +43,10 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 		}
 		state, err := l.states.DecodeSnapshot(manifests[0].Height)
 		if err == nil {
+			// The history of another chain is no evidence about the snapshot. The state's ancestry will refute it.
+			if _, id, err := l.storage.History.ReadHeader(state.Height); err == nil && id != state.BlockID {
+				return state, nil
+			}
 			// The history lacks the block of a snapshot that was checked when it was downloaded.
 			summary := state.Summarize()
 			if !l.states.IsProven(summary) && (l.storage.History.HoldsHeight(state.Height) || l.states.IsSuspect(state.Height)) {
@@ -63,6 +68,27 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 				return nil, ctx.Err()
 			}
 		}
+	}
+}
+
+// restoreLoggedBlocks adds to the history the logged blocks that the engine will not replay: those between its
+// snapshots, or all of a log in quarantine that an empty one has replaced. They may be the last copies.
+func (l *stateLoader) restoreLoggedBlocks(ctx context.Context) {
+	heights, stored := interval.Range{First: 1, Last: interval.All.Last}, l.storage.History.ListRanges()
+	if len(stored) > 0 {
+		heights.First = stored[0].First // The lower ones may have been pruned.
+	}
+	if manifests := l.storage.Snapshots.List(); l.storage.Log.GetAcceptedHeightAtOpen() > 0 {
+		if len(manifests) == 0 {
+			return
+		}
+		heights = interval.Range{First: max(heights.First, manifests[len(manifests)-1].Height+1), Last: manifests[0].Height}
+	}
+	if heights.First > heights.Last || len(interval.Subtract([]interval.Range{heights}, stored)) == 0 {
+		return
+	}
+	if err := l.states.RestoreLoggedBlocks(ctx, heights); err != nil {
+		l.logger.Warn("some logged blocks cannot be added to the history", "error", err)
 	}
 }
 

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/verification"
@@ -38,6 +40,9 @@ func (n *Node) GetStatus() client.Status {
 		PID: n.pid, CredentialVersion: n.getCredentialVersion(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
 		CPUSeconds: readCPUTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
+	}
+	if payments := n.health.drainingPayments.Load(); payments != nil {
+		status.PendingIDs = collections.Map(*payments, func(payment chain.Payment) string { return payment.FormatID(n.config.GenesisHash) })
 	}
 	status.DisputedBy = report.engine.DisputedBy
 	if found := report.engine.Disagreement; found != nil {

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -26,6 +27,8 @@ const (
 	suspensionThreshold = time.Second
 	// maxEarlierSuspensions bounds suspension.earlier. The oldest is dropped.
 	maxEarlierSuspensions = client.MaxEarlierSuspensions
+	// maxListedPending is the number of pending transfers above which client.Status.PendingIDs is empty.
+	maxListedPending = 1024
 )
 
 // suspension is an interval in which the process did not run. The status reports the last one, so
@@ -70,6 +73,7 @@ type supervisor struct {
 func (s *supervisor) run(ctx context.Context) error {
 	stopRequested, isStopping, isDraining := s.stopRequested, false, false
 	defer s.handOver.reset()
+	defer s.health.drainingPayments.Store(nil)
 	for lastTick := s.health.bootClock.Read(); ; {
 		tick := s.health.bootClock.Read()
 		if gap := tick - lastTick; gap > suspensionThreshold {
@@ -88,6 +92,9 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		status := s.runner.getStatus()
 		s.noteReadiness(status.ServesReads)
+		if s.control.Load().Drain {
+			s.publishPendingPayments(status.PendingTransfers)
+		}
 		if err := errors.Join(s.checkErrorBound(status), s.rules.superviseRules(status.ServesReads), s.checkOwnName(status)); err != nil {
 			return err
 		}
@@ -120,6 +127,15 @@ func (s *supervisor) run(ctx context.Context) error {
 		case <-s.timer.After(superviseInterval):
 		}
 	}
+}
+
+// publishPendingPayments lets a drain look up on other nodes what this one cannot finish, as with a full disk.
+func (s *supervisor) publishPendingPayments(pendingCount int) {
+	var pending []engine.PendingTransfer
+	if pendingCount <= maxListedPending {
+		s.runner.inspect(func(e *engine.Engine, now time.Duration) { pending = e.ListPending(now) })
+	}
+	s.health.drainingPayments.Store(new(collections.Map(pending, func(transfer engine.PendingTransfer) chain.Payment { return transfer.Payment })))
 }
 
 // refreshHealth is safe to call from any goroutine.

@@ -58,5 +58,5 @@ A spare that has not left counts towards that quorum, so case 1 is not excused. 
 
 ## Tests
 
-`TestChainSurvivesADiskLossDuringADrain`, `TestSpareVotesBesideARunningNamesakeDoNotFork` and `TestDrainedValidatorCastsNoVoteForAStoppedMember` each passed 500 seeds. `TestChainSurvivesASecondDiskLossOnceTheReplacementVotes` passes too.
+`TestChainSurvivesADiskLossDuringADrain`, `TestSpareVotesBesideARunningDuplicateDoNotFork` and `TestDrainedValidatorCastsNoVoteForAStoppedMember` each passed 500 seeds. `TestChainSurvivesASecondDiskLossOnceTheReplacementVotes` passes too.
 `TestChainSurvivesADiskLossAtTheLastHeightOfALostKey` and `TestChainSurvivesADiskLossDuringTheSecondValidatorsJoin` are the expected failure `disk-loss-during-roster-change`, and `TestChainSurvivesAnOldDiskBesideAPausedFifth` is `lost-key-beside-stopped-fifth`.

@@ -11,6 +11,9 @@ undecided ones too, together with the limited requests. Three runs on real proce
 
 **Tests.** `TestJoinLimitCoversDrainedNamesButNotEvictedOnes`, `TestUndecidedJoinOfADrainedNameCountsAgainstTheLimit`, `TestDrainedNodesRejoinWithinTheRateLimit` and its variant `AfterARestart`.
 
-**Open.** A proposer that started from a snapshot taken after the drain does not know of it. In the simulator, a returned node became the proposer and admitted the fourth after 27 blocks, so that story returns two.
+**What that left.** A proposer that started from a snapshot taken after the drain does not know of it. In the simulator, a returned node became the proposer and admitted the fourth after 27 blocks, so that story returns two.
 Treating every unknown departure as a drain would bring back the [slow return after evictions](../membership.md#evicted-nodes-that-return), which cost a quorum. Safety does not rest on the limit.
-A full fix needs the reason in the entry, and so a rule version. `TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted` is an expected failure.
+
+**Second fix.** The chain's format has since got a list of the evicted names, for the archive set. So the limit is now a rule of that format: only a listed
+name is exempt, or one that departed before the list begins. That replaces the proposer's memory, 81 lines, and with it the cause of [a stall](bug-voided-leave-blocks-roster.md), whose
+test now executes a real leave and a recovery. `TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted` passes, and `TestOnlyEvictedNamesReturnOutsideTheLimit` is new.

@@ -18,7 +18,7 @@ Fixed since by [the one failure detector](../failure-detector.md) and [degraded 
 
 With 90 to 100 ms of delay each way and 10 to 15% loss on that fifth, the proposer passes its probes for seconds. It doubles the block interval and the timeouts that follow it. A transfer that loses a packet and then meets the late demotion takes up to 2.3 s, in 2 to 8% of the simulator's seeds, against 8 of 12 before. The `sickness` family shows such a miss, by up to 0.2 s, about once in 4,000 seeds, before and after these changes: a proposer with a lossy link or a slow core. A shorter probe timeout would risk demoting healthy proposers on busy cores, and we did not try it. `TestP3WithAProposerThatBarelyPassesItsProbes` was the expected failure.
 
-On real processes, 102 validators with the slow, lossy fifth stayed under 1.5 s in 42 faults. But 20 validators at 2,000 transfers/s, whose proposer, backup and two others got delay and then 20% loss 13 times each, still missed 2 s in two of three runs: 4 of 276,360 transfers each time, the slowest at 2.14 s, against 2.2 to 2.4 s before. `TestSuccessiveSickFifthsKeepP3` does not reproduce them.
+On real processes, 102 validators with the slow, lossy fifth stayed under 1.5 s in 42 faults. But 20 validators at 2,000 transfers/s, whose proposer, backup and two others got delay and then 20% loss 13 times each, still missed 2 s in two of three runs: 4 of 276,360 transfers each time, the slowest at 2.14 s, against 2.2 to 2.4 s before. `TestSuccessiveDegradedFifthsKeepP3` does not reproduce them.
 
 We traced those later. All follow the 20% loss: every stream of the proposer stalls on retransmissions, and its blocks queue up. Its demotion takes 0.6 to 1 s. It then often hands over to the backup with the same fault, which costs that time again. About one such fault in 25 makes transfers late, by up to 1 s. Two attempts failed, and were not kept:
 

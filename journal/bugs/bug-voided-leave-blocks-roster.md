@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`TestMemberWhoseLeaveWasVoidedBlocksNoChange`.
+None. The proposer's count of drained names has since been replaced by a rule of the chain.

@@ -15,6 +15,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import harness
@@ -34,11 +35,14 @@ class Clients:
     def __init__(self, network: harness.Network) -> None:
         self.urls = [node["api_url"] for node in network.list_nodes()]
         self.genesis_hash = harness.request_json(self.urls[0] + "/v1/network")[1]["genesis_hash"]
+        self.exchanges_path: pathlib.Path = network.output_directory / "exchanges.jsonl"
+        self.genesis_keys: dict[int, str] = {}
         self.position = ""
         self.exchanges: list[Document] = []
         self.signatures: dict[str, tuple[str, str]] = {}
         self.finished: list[Transaction] = []
-        self.opened_accounts: list[int] = []
+        # The key with which each account was opened.
+        self.opening_keys: dict[int, str] = {}
         self.stopped = threading.Event()
         self.lock = threading.Lock()
 
@@ -80,7 +84,9 @@ class Clients:
             return Signer(self.genesis_hash, generator.randbytes(32).hex())
 
         def sign_payment(key: Signer, receiver: int, amount: int) -> Transaction:
-            return self.record_signature(key, key.sign_transfer(sender=account, receiver=receiver, amount=amount, nonce=nonce, reference=amount % 2))
+            receiver_key = None if receiver == account else self.opening_keys.get(receiver)
+            transfer = key.sign_transfer(sender=account, receiver=receiver, amount=amount, nonce=nonce, reference=amount % 2, receiver_key=receiver_key)
+            return self.record_signature(key, transfer)
 
         with ThreadPoolExecutor(64) as executor:
             while not self.stopped.is_set():
@@ -90,7 +96,7 @@ class Clients:
                     answers = list(executor.map(self.send_until_final, [self.record_signature(signer, opening) for opening in openings]))
                     answer, nonce = answers[0], nonce + 1
                     if answer.get("status") == "accepted":
-                        self.opened_accounts.append(answer["account"])
+                        self.opening_keys[answer["account"]] = next_signer.public_key
                         if generator.random() < 0.3:
                             account, signer, nonce = answer["account"], next_signer, 0
                     continue
@@ -100,7 +106,7 @@ class Clients:
                     raise RuntimeError(f"the replacement {replacement.body} got {answer}")
                 futures: list[Future[Document]] = []
                 while len(futures) < 48 and int(self.position.split(":")[0]) < answer["key_height"] + 3:
-                    receiver = generator.choice(self.opened_accounts[-3:] + [generator.randrange(CLIENT_ACCOUNT_COUNT)])
+                    receiver = generator.choice(list(self.opening_keys)[-3:] + [generator.randrange(CLIENT_ACCOUNT_COUNT)])
                     amount = generator.randrange(1, 20)
                     for key, offset in ((signer, 0), (next_signer, generator.randrange(2))):
                         futures.append(executor.submit(self.send_until_final, sign_payment(key, receiver, amount + offset)))
@@ -114,6 +120,31 @@ class Clients:
     def resend_transaction(self) -> None:
         if self.finished:
             self.send_once(random.choice(self.finished))
+
+    def start_accounts(self, network: harness.Network, executor: ThreadPoolExecutor, accounts: range, generator: random.Random) -> list[Future[None]]:
+        """Runs accounts in executor, and retries finished transactions, until the exit stack of network is closed."""
+        signers = {key["account"]: Signer(self.genesis_hash, key["seed"]) for key in network.run_command("keys", "export", *accounts)["keys"]}
+        self.genesis_keys = {account: signer.public_key for account, signer in signers.items()}
+        network.exit_stack.callback(self.stopped.set)
+        network.repeat_call(self.resend_transaction, 0.03)
+        return [executor.submit(self.run_account, account, signer, random.Random(generator.random())) for account, signer in signers.items()]
+
+    def check_answers(self, nodes: list[Document], transfers: list[Document], futures: list[Future[None]]) -> tuple[list[str], collections.Counter[str]]:
+        """Saves the exchanges, and compares them and every node's balances with transfers. Returns the violations, and the count of each kind of answer."""
+        self.exchanges_path.write_text("".join(json.dumps(exchange) + "\n" for exchange in self.exchanges))
+        violations = [repr(future.exception()) for future in futures if future.exception()]
+        nonce_uses, balances = check_chain(self, transfers, violations)
+        violations += [json.dumps(item) for item in self.exchanges if not check_exchange(item, nonce_uses.get((item["body"]["from"], item["body"]["nonce"])))]
+        for node in nodes:
+            for account, balance in balances.items():
+                if (answer := harness.request_json(f"{node['api_url']}/v1/accounts/{account}?position={self.position}")[1]).get("balance") != str(balance):
+                    violations.append(f"{node['name']} answers {answer} for account {account}, expected balance {balance}")
+        answers = (exchange["answer"] for exchange in self.exchanges)
+        return violations, collections.Counter(" ".join(answer.get(field, "") for field in ("code", "status", "reason")).strip() for answer in answers)
+
+
+def has_raced(answer_counts: collections.Counter[str]) -> bool:
+    return answer_counts["key_replaced"] > 0 and answer_counts["pending awaiting_key"] > 0
 
 
 def list_members(network: harness.Network) -> list[Document]:
@@ -145,32 +176,45 @@ def inject_faults(network: harness.Network, clients: Clients, generator: random.
     return commands
 
 
-def check_chain(clients: Clients, url: str, genesis_keys: dict[int, str], violations: list[str]) -> tuple[dict[tuple[int, str], Document], dict[int, int]]:
-    """Replays the clients' transactions from the blocks at url. Returns each by its sender and nonce, and the balances."""
-    keys = {account: [(0, key)] for account, key in genesis_keys.items()}
+def read_transfers(nodes: list[Document], is_selected: Callable[[int], bool]) -> list[Document]:
+    """Returns the transfers of the selected senders in an archive node's chain, each with its height."""
+    url = next(node["api_url"] for node in nodes if node.get("archive"))
+    last_height = max(node["detail"]["accepted_height"] for node in nodes)
+
+    def read_block(height: int) -> list[Document]:
+        block = harness.request_json(f"{url}/v1/blocks/{height}?signatures=true&min_height={height}", 30)[1]
+        return [transfer | {"height": height} for transfer in block["transfers"] if is_selected(transfer["from"])]
+
+    with ThreadPoolExecutor(4) as executor:
+        return [transfer for transfers in executor.map(read_block, range(1, last_height + 1)) for transfer in transfers]
+
+
+def check_chain(clients: Clients, transfers: list[Document], violations: list[str]) -> tuple[dict[tuple[int, str], Document], dict[int, int]]:
+    """Replays the clients' transactions among transfers. Returns each by its sender and nonce, and the balances."""
+    keys = {account: [(0, key)] for account, key in clients.genesis_keys.items()}
     balances = dict.fromkeys(range(CLIENT_ACCOUNT_COUNT), BALANCE)
     nonce_uses: dict[tuple[int, str], Document] = {}
-    for height in range(1, harness.request_json(url + "/v1/status")[1]["accepted_height"] + 1):
-        for transfer in harness.request_json(f"{url}/v1/blocks/{height}?signatures=true", 30)[1]["transfers"]:
-            sender, receiver, kind = transfer["from"], transfer["to"], transfer.get("kind")
-            if sender not in balances:
-                continue
-            if nonce_uses.setdefault((sender, transfer["nonce"]), transfer) is not transfer:
-                violations.append(f"block {height} uses a nonce again: {transfer}")
-            transfer["id"], signing_key = clients.signatures[transfer["signature"]]
-            transfer["height"] = height
-            if signing_key != max((key for key in keys[sender] if key[0] <= height), default=(0, ""))[1]:
-                violations.append(f"the key is not in force: {transfer}")
-            if (transfer["status"] == "accepted") != (int(transfer["amount"]) <= balances[sender]):
-                violations.append(f"the balance is {balances[sender]}: {transfer}")
-            if transfer["status"] != "accepted":
-                continue
-            if kind == "open_account" and receiver != GENESIS_ACCOUNT_COUNT + len(balances) - CLIENT_ACCOUNT_COUNT:
-                violations.append(f"the index is not the next one: {transfer}")
-            if kind in ("open_account", "set_key"):
-                keys.setdefault(receiver, []).append((height + DEPTH, transfer["public_key"]))
-            balances[sender] -= int(transfer["amount"])
-            balances[receiver] = balances.get(receiver, 0) + int(transfer["amount"])
+    for transfer in transfers:
+        sender, receiver, kind, height = transfer["from"], transfer["to"], transfer.get("kind"), transfer["height"]
+        if sender not in balances:
+            continue
+        if nonce_uses.setdefault((sender, transfer["nonce"]), transfer) is not transfer:
+            violations.append(f"block {height} uses a nonce again: {transfer}")
+        transfer["id"], signing_key = clients.signatures[transfer["signature"]]
+        if signing_key != max((key for key in keys[sender] if key[0] <= height), default=(0, ""))[1]:
+            violations.append(f"the key is not in force: {transfer}")
+        if (transfer["status"] == "accepted") != (int(transfer["amount"]) <= balances[sender]):
+            violations.append(f"the balance is {balances[sender]}: {transfer}")
+        if transfer["status"] != "accepted":
+            continue
+        if kind == "open_account" and receiver != GENESIS_ACCOUNT_COUNT + len(balances) - CLIENT_ACCOUNT_COUNT:
+            violations.append(f"the index is not the next one: {transfer}")
+        if not kind and receiver != sender and receiver >= GENESIS_ACCOUNT_COUNT and transfer.get("public_key") != keys[receiver][0][1]:
+            violations.append(f"the receiver was opened with another key: {transfer}")
+        if kind in ("open_account", "set_key"):
+            keys.setdefault(receiver, []).append((height + DEPTH, transfer["public_key"]))
+        balances[sender] -= int(transfer["amount"])
+        balances[receiver] = balances.get(receiver, 0) + int(transfer["amount"])
     return nonce_uses, balances
 
 
@@ -180,7 +224,7 @@ def check_exchange(exchange: Document, use: Document | None) -> bool:
     if answer.get("code") == "key_replaced":
         return use is None or use["signature"] != body["signature"] and use["height"] > answer["accepted_height"]
     if "code" in answer:
-        return answer["code"] in ("no_answer", "unavailable", "height_not_reached", "overloaded")
+        return answer["code"] in ("no_answer", "unavailable", "height_not_reached", "overloaded", "pool_full")
     if answer["status"] == "pending":
         return use is None or use["height"] > answer["accepted_height"]
     if use is None or use["height"] != answer.get("height"):
@@ -197,30 +241,19 @@ def main() -> None:
     flags = ("--proposers", arguments.proposers, "--signature-budget", arguments.signature_budget, *UP_FLAGS)
     with harness.start_network(arguments, *flags) as network:
         clients, generator = Clients(network), random.Random(arguments.seed)
-        signers = {index: Signer(clients.genesis_hash, network.run_command("keys", "export", index)["keys"][0]["seed"]) for index in range(arguments.senders)}
         replay, _ = network.start_load(arguments.rate, 3600)
-        with ThreadPoolExecutor(len(signers)) as executor, contextlib.ExitStack() as exit_stack:
-            exit_stack.callback(clients.stopped.set)
-            futures = [executor.submit(clients.run_account, index, signer, random.Random(generator.random())) for index, signer in signers.items()]
-            network.repeat_call(clients.resend_transaction, 0.03)
+        with ThreadPoolExecutor(arguments.senders) as executor, contextlib.ExitStack() as exit_stack:
+            futures = clients.start_accounts(harness.Network(arguments, exit_stack), executor, range(arguments.senders), generator)
             commands = inject_faults(network, clients, generator, arguments.seconds)
-        violations = [repr(future.exception()) for future in futures if future.exception()]
-        summary, exchanges, nodes = network.stop_load(replay), clients.exchanges[:], list_members(network)
-        (arguments.output_directory / "exchanges.jsonl").write_text("".join(json.dumps(exchange) + "\n" for exchange in exchanges))
-        archive_url = next(node["api_url"] for node in nodes if node.get("archive"))
-        nonce_uses, balances = check_chain(clients, archive_url, {index: signer.public_key for index, signer in signers.items()}, violations)
-        violations += [json.dumps(item) for item in exchanges if not check_exchange(item, nonce_uses.get((item["body"]["from"], item["body"]["nonce"])))]
-        for node in nodes:
-            for account, balance in balances.items():
-                if (answer := harness.request_json(f"{node['api_url']}/v1/accounts/{account}?position={clients.position}")[1]).get("balance") != str(balance):
-                    violations.append(f"{node['name']} answers {answer} for account {account}, expected balance {balance}")
+        summary, nodes = network.stop_load(replay), list_members(network)
+        transfers = read_transfers(nodes, lambda sender: sender < CLIENT_ACCOUNT_COUNT or sender >= GENESIS_ACCOUNT_COUNT)
+        violations, answer_counts = clients.check_answers(nodes, transfers, futures)
         verdicts = network.summarize_audit(network.start_command("audit", "--results", network.results_path))
-        answer_counts = collections.Counter(" ".join(item["answer"].get(field, "") for field in ("code", "status", "reason")).strip() for item in exchanges)
-        kind_counts = collections.Counter(use.get("kind", "transfer") for use in nonce_uses.values())
+        kind_counts = collections.Counter(transfer.get("kind", "transfer") for transfer in transfers)
         report = {"commands": commands, "answers": answer_counts, "kinds": kind_counts, "replay": harness.summarize_replay(summary), "audit": verdicts}
         network.write_report(report | {"violation_count": len(violations), "violations": violations[:20]}, {
             "every answer agrees with the chain": not violations,
-            "replacements raced with transfers": answer_counts["key_replaced"] > 0 and answer_counts["pending awaiting_key"] > 0,
+            "replacements raced with transfers": has_raced(answer_counts),
             "the load got no wrong answer": summary.get("violation_count") == 0,
             "the audit passes P1 and P2": all(verdicts.get(promise, [""])[0] == "pass" for promise in ("P1", "P2")),
         })

@@ -12,7 +12,9 @@ import json
 import math
 import os
 import pathlib
+import re
 import signal
+import ssl
 import subprocess
 import sys
 import threading
@@ -28,8 +30,8 @@ Process = subprocess.Popen[bytes]
 
 # Node URLs are on the loopback interface, so no proxy applies.
 URL_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-# The limit of each gauge in /v1/status; see docs/architecture.md.
-CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 16384, "pooled_transfers": 32768}
+# The limit of each gauge in /v1/status; see docs/architecture.md. pooled_transfers is the sum of a collector's pool and a proposer's.
+CAPS = {"memory_bytes": 512 << 20, "undecided_blocks": 256, "pending_transfers": 16384, "pooled_transfers": 2 * 32768}
 # The disk limit of a node that is not an archive.
 DISK_LIMIT_BYTES = 1 << 30
 LATENCY_LIMIT_MS = 2000
@@ -48,6 +50,14 @@ def parse_arguments(description: str, **defaults: object) -> argparse.Namespace:
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
+
+
+def build_tls_opener(client_directory: pathlib.Path) -> urllib.request.OpenerDirector:
+    """Returns a replacement for URL_OPENER that uses the files of `credential issue --role client`."""
+    context = ssl.create_default_context(cafile=client_directory / "ca.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    opener.addheaders = [("Authorization", "Bearer " + (client_directory / "token").read_text().strip())]
+    return opener
 
 
 def request_json(url: str, timeout: float = 2) -> tuple[int | None, Any]:
@@ -78,9 +88,10 @@ class Network:
         self.exit_stack = exit_stack
         self.load_averages: list[float] = []
 
-    def start_command(self, *words: object) -> Process:
-        """Starts a snownet command. Its standard error is appended to a log named after the command."""
-        command = [self.snownet, "--dir", self.output_directory / "network", "--json", *words]
+    def start_command(self, *words: object, core: int | None = None) -> Process:
+        """Starts a snownet command, on one core if core is given. Its standard error is appended to a log named after the command."""
+        launcher = [] if core is None else ["taskset", "-c", core]
+        command = [*launcher, self.snownet, "--dir", self.output_directory / "network", "--json", *words]
         with open(self.output_directory / f"{words[0]}.log", "a") as log:
             process = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, stderr=log)
         self.exit_stack.callback(process.terminate)
@@ -103,13 +114,18 @@ class Network:
     def list_nodes(self) -> list[Document]:
         return self.run_command("status")["nodes"]
 
-    def start_load(self, rate: int, seconds: int, *flags: object, delay: int = 4) -> tuple[Process, int]:
+    def start_load(self, rate: int, seconds: int, *flags: object, delay: int = 4, core: int | None = None) -> tuple[Process, int]:
         """Starts a replay with 3% double-spends, delay seconds from now. Returns the process and time zero of its schedule."""
         start_time = math.ceil(time.time()) + delay
         replay = self.start_command(
             "replay", "--rate", rate, "--duration", f"{seconds}s", "--double-spend", 0.03,
-            "--start-at", start_time * 1000, "--results", self.results_path, *flags)
+            "--start-at", start_time * 1000, "--results", self.results_path, *flags, core=core)
         return replay, start_time
+
+    def is_backlog_decided(self, rate: int) -> bool:
+        """Reports whether the replays' last two progress lines, which are 5 s apart, show under a second of the load in flight."""
+        counts = re.findall(r"(\d+) in flight", (self.output_directory / "replay.log").read_text())
+        return all(int(count) < rate for count in counts[-2:])
 
     def stop_load(self, replay: Process) -> Document:
         """Ends the schedule of replay early, and returns its summary."""

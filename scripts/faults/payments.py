@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that resumed and repeated replays and transfers pay each row once. See docs/fault-tests.md."""
+"""Checks that resumed and repeated replays and transfers pay each row once. See docs/testing.md."""
 
 import collections
 import csv

@@ -68,13 +68,13 @@ class Host:
         self.address = f"127.0.0.1:{self.agent_port}"
         self.process: harness.Process | None = None
 
-    def start_agent(self) -> None:
+    def start_agent(self, *flags: str | pathlib.Path) -> None:
         """Starts the agent, and waits for the output that it prints once it listens."""
         command = [
             self.network.snownet, "agent", "--json", "--dir", self.directory, "--listen", self.address,
             "--credential", self.network.output_directory / "network" / "credential.pem", "--ports", f"{self.agent_port + 1}-{self.agent_port + 38}"]
         with open(self.network.output_directory / "agents.log", "a") as log:
-            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            self.process = subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, stderr=log)
         assert self.process.stdout is not None
         self.process.stdout.readline()
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a network that an earlier release ran until it was killed under load. See docs/fault-tests.md.
+"""Upgrades a network that an earlier release ran until it was killed under load. See docs/testing.md.
 
 It needs Go, and a binary built from this checkout."""
 
@@ -67,6 +67,18 @@ class Upgrade:
         self.network.run_command("replay", "--rate", rate, "--duration", duration, "--results", self.network.results_path)
         self.collect_answers()
         self.network.run_command("drain", "n6")
+
+    def save_committed_snapshot(self, path: pathlib.Path) -> None:
+        """Adds blocks until the chain has committed to a snapshot. Before that, `snapshot save` writes the genesis state."""
+        def try_save() -> bool:
+            path.unlink(missing_ok=True)
+            self.report["old_snapshot_height"] = self.network.run_command("snapshot", "save", path)["height"]
+            if not self.report["old_snapshot_height"]:
+                self.network.run_command("replay", "--rate", RATE, "--duration", "2s", "--results", self.network.results_path)
+                self.collect_answers()
+            return bool(self.report["old_snapshot_height"])
+
+        wait_until(try_save, "the chain has committed to a snapshot")
 
     def collect_answers(self) -> None:
         self.answers += [row for row in self.network.read_results() if row["status"] in ("accepted", "rejected")]
@@ -166,7 +178,7 @@ def upgrade_killed_network(network: Reproduction) -> CaseResult:
     """Also uses a snapshot file of the old release."""
     upgrade, snapshot_path = Upgrade(network), network.output_directory / "old.snapshot"
     upgrade.start_old_network()
-    network.run_command("snapshot", "save", snapshot_path)
+    upgrade.save_committed_snapshot(snapshot_path)
     upgrade.kill_under_load()
     upgrade.start_new_release()
     result = upgrade.check_network()

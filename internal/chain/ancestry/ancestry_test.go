@@ -71,7 +71,7 @@ func TestVerdictsAreNeverWrongAndAreCompleteWithEveryBlock(t *testing.T) {
 			for height, block := range other.blocks {
 				expected := CompareIDs(own.blocks[height].ID, block.ID)
 				require.Equal(t, expected, head.CheckAncestry(block.Height, block.ID, other, own), "height %d", height)
-				require.Contains(t, []Verdict{expected, Unknown}, head.CheckBranch(other.accumulators[height], other, pruned), "height %d", height)
+				require.Contains(t, []Verdict{expected, Unknown}, head.CheckHead(other.accumulators[height].GetHead(), other, pruned), "height %d", height)
 			}
 		})
 	}
@@ -80,11 +80,10 @@ func TestVerdictsAreNeverWrongAndAreCompleteWithEveryBlock(t *testing.T) {
 func TestEqualSpanHashesDoNotProveThePartialSpan(t *testing.T) {
 	own := newTestChain().extendChain(0, 30, chain.Header{Format: chain.Format1})
 	other, head := own.extendChain(10, 16, chain.Header{Format: chain.Format1, Position: 1}), own.accumulators[30]
-	require.Equal(t, Ancestor, head.CheckBranch(other.accumulators[8], other))
-	require.Equal(t, Unknown, head.CheckBranch(other.accumulators[13], other))
-	require.Equal(t, Fork, head.CheckBranch(other.accumulators[13], own))
-	require.Equal(t, Fork, head.CheckBranch(other.accumulators[16]))
-	require.Equal(t, Unknown, own.accumulators[20].CheckBranch(head, own), "a descendant is no ancestor")
+	require.Equal(t, Ancestor, head.CheckHead(other.accumulators[8].GetHead(), other))
+	require.Equal(t, Unknown, head.CheckHead(other.accumulators[13].GetHead(), other))
+	require.Equal(t, Fork, head.CheckHead(other.accumulators[13].GetHead(), own))
+	require.Equal(t, Unknown, own.accumulators[20].CheckHead(head.GetHead(), own), "a descendant is no ancestor")
 }
 
 func TestBaseSpanIsRecordedOnceAndOnlyForItsBase(t *testing.T) {

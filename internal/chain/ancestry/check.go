@@ -77,25 +77,6 @@ func (a *Accumulator) CheckHead(head Head, evidence ...Evidence) Verdict {
 	return a.CheckAncestry(head.Height, head.BlockID, evidence...)
 }
 
-// CheckBranch is CheckHead for the head of other. Without any evidence, it also finds a Fork if the two have
-// different hashes for one span, or if other is the higher one and lacks the head of a.
-func (a *Accumulator) CheckBranch(other *Accumulator, evidence ...Evidence) Verdict {
-	if verdict := a.CheckHead(other.head, evidence...); verdict != Unknown {
-		return verdict
-	}
-	for height := min(a.head.Height, other.head.Height); height > 0; {
-		span, otherSpan := a.GetSpan(height), other.GetSpan(height)
-		if span.First == otherSpan.First && span.Last == otherSpan.Last && !span.Hash.IsZero() && !otherSpan.Hash.IsZero() && span.Hash != otherSpan.Hash {
-			return Fork
-		}
-		height = span.First - 1
-	}
-	if other.CheckHead(a.head, evidence...) == Fork {
-		return Fork
-	}
-	return Unknown
-}
-
 // FindNearestAncestor returns the lowest ancestor from height on whose ID a and evidence prove, or the head
 // if height is above it. Without an IDList, it costs a call of FindParentID for each height on the way.
 func (a *Accumulator) FindNearestAncestor(height uint64, evidence ...Evidence) (provenHeight uint64, provenID chain.Hash) {

@@ -74,7 +74,7 @@ type Result struct {
 	// MaxRate is 0 if no rate was confirmed.
 	MaxRate   float64        `json:"max_rate"`
 	LatencyMs replay.Latency `json:"latency_ms"`
-	// Bottleneck is that of the lowest rate that failed.
+	// Bottleneck is that of the lowest rate that failed and did not pass later.
 	Bottleneck string  `json:"bottleneck"`
 	Probes     []Probe `json:"probes"`
 	limiting   Probe
@@ -140,9 +140,9 @@ func (r *Result) addProbe(probe Probe) {
 	r.Probes = append(r.Probes, probe)
 	if probe.Passed && probe.IsConfirmation {
 		r.MaxRate, r.LatencyMs = probe.Rate, probe.LatencyMs
-	} else if !probe.Passed && (r.Bottleneck == "" || probe.Rate <= r.limiting.Rate) {
-		r.Bottleneck, r.limiting = probe.Bottleneck, probe
 	}
+	r.limiting, _ = findLimitingProbe(r.Probes)
+	r.Bottleneck = r.limiting.Bottleneck
 }
 
 func (p Probe) describeFailure() string {

@@ -53,6 +53,21 @@ func TestSearchFindsTheRateThatLastsThroughTheConfirmation(t *testing.T) {
 	})
 }
 
+func TestSearchRepeatsAFailureThatLaterProbesContradict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isFirst := true
+		result, err := Run(t.Context(), newQueueModel(10*DefaultStartRate, func(summary *replay.Summary) {
+			if isFirst {
+				summary.LatencyMs.P99, isFirst = new(2000.0), false
+			}
+		}))
+		require.NoError(t, err)
+		require.False(t, result.Probes[0].Passed)
+		require.InEpsilon(t, 10*DefaultStartRate, result.MaxRate, 0.06)
+		require.Equal(t, "block size", result.Bottleneck)
+	})
+}
+
 func TestSearchEndsAtItsLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		result, err := Run(t.Context(), newQueueModel(1e9, func(*replay.Summary) {}))

@@ -1,11 +1,15 @@
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
+	"io"
+	"iter"
 	"strconv"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -14,6 +18,12 @@ import (
 	"rowena.example/snownet/internal/load/tabular"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
+)
+
+const (
+	transfersHeader = "height,time,proposer,id,from,to,amount,nonce,status,reason,from_name,to_name,decimal_amount,reference,kind,public_key\n"
+	// maxEncodedAhead bounds the blocks whose rows are in memory. A full block's rows take 3 MB.
+	maxEncodedAhead = 16
 )
 
 // ExportSummary describes an exported file.
@@ -85,39 +95,55 @@ func ExportTransfers(ctx context.Context, ledger *ledgerclient.Client, mapping *
 	if last := max(fromHeight, summary.Height); last > reader.MinHeight {
 		return summary, fmt.Errorf("height %d is above the accepted height, %d", last, reader.MinHeight)
 	}
-	err = tabular.ReplaceFile(path, func(records *csv.Writer) error {
-		_ = records.Write([]string{ // The next Write, or ReplaceFile, reports an error.
-			"height", "time", "proposer", "id", "from", "to", "amount", "nonce", "status", "reason", "from_name", "to_name", "decimal_amount", "reference", "kind", "public_key",
-		})
-		for block, err := range ledger.StreamBlocks(ctx, fromHeight, summary.Height) {
-			if err == nil {
-				err = writeTransfers(records, block, ledger.Genesis.Hash, mapping)
-			}
-			if err != nil {
-				return err
-			}
-			summary.RowCount += uint64(len(block.Transfers))
-		}
-		return nil
+	err = tabular.ReplaceEncodedFile(path, func(output io.Writer) (err error) {
+		summary.RowCount, err = writeTransfers(output, ledger.StreamBlocks(ctx, fromHeight, summary.Height), ledger.Genesis.Hash, mapping)
+		return err
 	})
 	return summary, err
 }
 
-func writeTransfers(records *csv.Writer, block client.Block, genesisHash chain.Hash, mapping *customers.Mapping) error {
+// writeTransfers encodes up to maxEncodedAhead blocks concurrently, and writes their rows in the order of blocks.
+func writeTransfers(output io.Writer, blocks iter.Seq2[client.Block, error], genesisHash chain.Hash, mapping *customers.Mapping) (rowCount uint64, err error) {
+	if _, err := io.WriteString(output, transfersHeader); err != nil {
+		return 0, err
+	}
+	var encoders sync.WaitGroup
+	defer encoders.Wait()
+	var queue []chan []byte
+	writeQueued := func(remainingCount int) (err error) {
+		for ; len(queue) > remainingCount && err == nil; queue = queue[1:] {
+			_, err = output.Write(<-queue[0])
+		}
+		return err
+	}
+	for block, err := range blocks {
+		if err := cmp.Or(err, writeQueued(maxEncodedAhead-1)); err != nil {
+			return 0, err
+		}
+		rows := make(chan []byte, 1)
+		encoders.Go(func() { rows <- encodeTransfers(block, genesisHash, mapping) })
+		queue, rowCount = append(queue, rows), rowCount+uint64(len(block.Transfers))
+	}
+	return rowCount, writeQueued(0)
+}
+
+func encodeTransfers(block client.Block, genesisHash chain.Hash, mapping *customers.Mapping) []byte {
+	const typicalRowSize = 192
+	rows := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(block.Transfers)))
+	records := csv.NewWriter(rows)
+	height, proposer := formatInteger(block.Height), tabular.EscapeText(cmp.Or(block.ProposerName, block.Proposer))
 	blockTime := ""
 	if block.TimeUnixMs != 0 {
 		blockTime = time.UnixMilli(block.TimeUnixMs).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
 	for _, transfer := range block.Transfers {
-		err := records.Write([]string{
-			formatInteger(block.Height), blockTime, tabular.EscapeText(cmp.Or(block.ProposerName, block.Proposer)), chain.Payment(transfer.GetSignedPayment()).FormatID(genesisHash),
+		_ = records.Write([]string{ // A write to a bytes.Buffer cannot fail.
+			height, blockTime, proposer, chain.Payment(transfer.GetSignedPayment()).FormatID(genesisHash),
 			formatInteger(transfer.From), formatInteger(transfer.To), formatInteger(transfer.Amount), formatInteger(transfer.Nonce), transfer.Status, transfer.Reason,
 			tabular.EscapeText(mapping.GetName(transfer.From)), tabular.EscapeText(mapping.GetName(transfer.To)), mapping.FormatAmount(transfer.Amount), formatInteger(transfer.Reference),
 			transfer.Kind, transfer.PublicKey.String(),
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	records.Flush()
+	return rows.Bytes()
 }

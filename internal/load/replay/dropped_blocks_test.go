@@ -16,7 +16,7 @@ func TestNewRowBelowTheKnownHeightIsNoRetry(t *testing.T) {
 		tracker := newTracker(chain.Hash{}, &recordedLoad{}, 100, nil)
 		planned := plannedRow{payment: chain.Payment{To: 1, Amount: 5}, expected: results.Expectation{Outcome: expectedOutcome, NonceSource: results.NonceFromReplay}}
 		tracker.addStep(step{rows: []plannedRow{planned}}, func(*trackedRow) {})
-		row := tracker.unanswered[0]
+		row := tracker.unanswered.findRow(0)
 		answer := client.Result{ID: planned.payment.FormatID(chain.Hash{}), Status: client.StatusAccepted, Height: 5}
 		tracker.endJobs(delivery{outcomes: []outcome{{Result: answer}}})
 		assert.Equal(t, expectedKind, row.Kind)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -43,8 +42,9 @@ type link struct {
 	hasAssignedRows bool
 
 	// mutex guards the fields below, which the run's goroutine also uses.
-	mutex     sync.Mutex
-	jobs      []job // unsigned
+	mutex sync.Mutex
+	// rows wait to be signed. Their IDs, send times and payments no longer change.
+	rows      []*trackedRow
 	endpoints []client.Endpoint
 	// hasNewEndpoints is set until a request has taken endpoints.
 	hasNewEndpoints bool
@@ -116,7 +116,7 @@ func (l *link) assignRow(row *trackedRow) {
 	row.link, l.hasAssignedRows = l, true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.jobs = append(l.jobs, job{ID: row.jobID, DueAt: row.getSendTime(), Transfer: chain.Transfer{Payment: row.Payment}})
+	l.rows = append(l.rows, row)
 }
 
 func (l *link) setEndpoints(endpoints []client.Endpoint) {
@@ -128,7 +128,7 @@ func (l *link) setEndpoints(endpoints []client.Endpoint) {
 func (l *link) clearJobs() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.jobs = nil
+	l.rows = nil
 }
 
 // getState returns the generator's last counters, and the error of the last call.
@@ -151,13 +151,13 @@ func (l *link) isResponsive() bool {
 // takeRequest moves one batch of the queue into a request, and reports whether jobs remain.
 func (l *link) takeRequest(signer *keys.Signer, previousJobCount int) (request exchangeRequest, hasBacklog bool) {
 	l.mutex.Lock()
-	request = exchangeRequest{Jobs: takeBatch(&l.jobs, previousJobCount)}
+	rows := takeBatch(&l.rows, previousJobCount)
 	if l.hasNewEndpoints {
 		request.Endpoints = l.endpoints
 	}
-	l.hasNewEndpoints, hasBacklog = false, len(l.jobs) > 0
+	l.hasNewEndpoints, hasBacklog = false, len(l.rows) > 0
 	l.mutex.Unlock()
-	signJobs(signer, request.Jobs)
+	request.Jobs = signRows(signer, rows)
 	return request, hasBacklog
 }
 
@@ -204,19 +204,22 @@ func (l *link) callWithRetries(ctx context.Context, request exchangeRequest, tim
 	}
 }
 
-func signJobs(signer *keys.Signer, jobs []job) {
+func signRows(signer *keys.Signer, rows []*trackedRow) []job {
 	var signers sync.WaitGroup
-	for chunk := range slices.Chunk(jobs, max(signingChunkSize, len(jobs)/runtime.GOMAXPROCS(0))) {
+	jobs, chunkSize := make([]job, len(rows)), max(signingChunkSize, len(rows)/runtime.GOMAXPROCS(0)+1)
+	for first := 0; first < len(rows); first += chunkSize {
+		chunk := rows[first:min(first+chunkSize, len(rows))]
 		signers.Go(func() {
 			transfers := make([]chain.Transfer, len(chunk))
-			for i := range chunk {
-				transfers[i].Payment = chunk[i].Transfer.Payment
+			for i, row := range chunk {
+				transfers[i].Payment = row.Payment
 			}
 			signer.SignAll(transfers)
-			for i := range chunk {
-				chunk[i].Transfer = transfers[i]
+			for i, row := range chunk {
+				jobs[first+i] = job{ID: row.jobID, DueAt: row.getSendTime(), Transfer: transfers[i]}
 			}
 		})
 	}
 	signers.Wait()
+	return jobs
 }

@@ -30,22 +30,16 @@ func (r *run) addPending(payments []chain.Payment) error {
 }
 
 func (r *run) isRewriteDue() bool {
-	return r.rewrite.prepared == nil && r.lease.GetPendingCount() > 2*len(r.tracker.unanswered)+cmp.Or(r.options.maxAnsweredPendingOverride, maxAnsweredPending)
+	return r.rewrite.prepared == nil && r.lease.GetPendingCount() > 2*r.tracker.unanswered.count+cmp.Or(r.options.maxAnsweredPendingOverride, maxAnsweredPending)
 }
 
 // startRewrite must be followed by finishRewrite with the result in r.rewrite.prepared.
 func (r *run) startRewrite(ctx context.Context) {
 	payments := slices.Clone(r.tracker.undecided)
-	rows := make([]*trackedRow, 0, len(r.tracker.unanswered))
-	for _, row := range r.tracker.unanswered {
-		if row.link != nil { // A held row has not been signed.
-			rows = append(rows, row)
-		}
-	}
+	rows := slices.DeleteFunc(r.tracker.unanswered.listRows(), func(row *trackedRow) bool { return row.link == nil }) // A held row has not been signed.
 	prepared := make(chan error, 1)
 	r.rewrite = pendingRewrite{prepared: prepared, preparedCount: len(payments) + len(rows)}
 	go func() { // It reads only the fields of a row that never change.
-		slices.SortFunc(rows, compareJobIDs)
 		for _, row := range rows {
 			payments = append(payments, row.Payment)
 		}

@@ -52,7 +52,7 @@ func (r *run) sendGatedRow(row *trackedRow) {
 
 // takeSteps returns the next steps that are due by horizon, as far as getUnansweredLimit allows.
 func (r *run) takeSteps(horizon time.Duration) (steps []step) {
-	unansweredCount := len(r.tracker.unanswered)
+	unansweredCount := r.tracker.unanswered.count
 	for len(steps) < maxStepsPerPlan && r.peekStep() && (r.nextStep.isRepeated || r.nextStep.dueAt <= horizon) {
 		next := *r.nextStep
 		if unansweredCount >= r.getUnansweredLimit() {
@@ -99,7 +99,7 @@ func (r *run) reassignRows(lostLink *link) {
 		}
 		silent.hasAssignedRows = false
 		silent.clearJobs()
-		for _, row := range r.tracker.listUnanswered() {
+		for _, row := range r.tracker.unanswered.listRows() {
 			if row.link == silent {
 				row.wasReassigned = true
 				r.targets[r.reassignedCount%len(r.targets)].assignRow(row)

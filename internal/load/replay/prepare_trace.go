@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/load/customers"
 	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -24,6 +26,8 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	source, err := r.openTrace(ctx)
 	if err != nil {
 		return err
+	} else if err := r.checkReceiverKeys(ctx, source); err != nil {
+		return fmt.Errorf("%s: nothing was sent: %w", r.options.TracePath, err)
 	}
 	var numberedAccounts accountset.Set
 	if !r.isResumed() {
@@ -99,6 +103,32 @@ func (r *run) checkSenderKeys(ctx context.Context, source *trace.Trace) error {
 		}
 	}
 	return err
+}
+
+// checkReceiverKeys fails unless exactly the rows to opened accounts have a to_key, and each is its receiver's opening key.
+func (r *run) checkReceiverKeys(ctx context.Context, source *trace.Trace) error {
+	if account := source.HighestKeylessReceiver; int(account) >= r.ledger.Genesis.AccountCount {
+		return fmt.Errorf("account %d is an opened account, so each row to it needs the column to_key: the key with which the intended receiver was opened", account)
+	} else if len(source.ReceiverKeys) == 0 {
+		return nil
+	}
+	reader, err := r.ledger.OpenReader(ctx)
+	if err != nil {
+		return err
+	}
+	openings, err := reader.ListAccountChanges(ctx, client.AccountChangeFilter{Kind: client.KindOpenAccount})
+	if err != nil {
+		return err
+	}
+	for _, account := range slices.Sorted(maps.Keys(source.ReceiverKeys)) {
+		key := source.ReceiverKeys[account]
+		if index := int(account) - r.ledger.Genesis.AccountCount; index < 0 {
+			return fmt.Errorf("account %d is in the genesis, so its rows have no to_key", account)
+		} else if index >= len(openings) || openings[index].PublicKey != key {
+			return fmt.Errorf("account %d was not opened with the to_key %s; a recovery or a restore may have given its index to another owner", account, key)
+		}
+	}
+	return nil
 }
 
 // listNumberedAccounts returns the senders for which the replay chooses a nonce.

@@ -181,6 +181,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
+				rival.PublicKey = l.trace.ReceiverKeys[rival.To]
 				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival, expected: l.model.executePayment(rival)})
 				injectedCount++
 			}

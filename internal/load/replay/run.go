@@ -225,9 +225,9 @@ func (r *run) followSchedule(ctx context.Context, deliveries <-chan delivery, ne
 // for MaxUnanswered, that timeout runs from the load's scheduled end or from the last answer.
 func (r *run) isOver() bool {
 	if r.hasScheduleEnded {
-		return len(r.tracker.unanswered) == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt, r.lastSendAt)+r.options.DrainTimeout
+		return r.tracker.unanswered.count == 0 || r.getElapsed() > max(r.scheduleEnd, r.tracker.lastDueAt, r.lastSendAt)+r.options.DrainTimeout
 	}
-	return len(r.tracker.unanswered) >= r.getUnansweredLimit() && r.getElapsed() > max(r.load.getDuration()+r.scheduleShift, r.tracker.lastAnswerAt)+r.options.DrainTimeout
+	return r.tracker.unanswered.count >= r.getUnansweredLimit() && r.getElapsed() > max(r.load.getDuration()+r.scheduleShift, r.tracker.lastAnswerAt)+r.options.DrainTimeout
 }
 
 // refreshEndpoints passes added and drained nodes to the generators. If the network's directory

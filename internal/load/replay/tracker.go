@@ -2,8 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -21,6 +19,8 @@ type trackedRow struct {
 	jobID uint64
 	dueAt time.Duration
 	group *rowGroup
+	// ownGroup is the memory of the group that begins with this row.
+	ownGroup rowGroup
 	// link leads to the generator that is responsible for the row.
 	link *link
 	// wasReassigned means that an earlier generator may have sent the row as well.
@@ -86,7 +86,7 @@ type tracker struct {
 	*statistics
 
 	nextJobID, groupCount uint64
-	unanswered            map[uint64]*trackedRow // by job ID
+	unanswered            rowTable
 	// nonceGroups stays empty for a generated load, in which only the rows of one step share a nonce.
 	nonceGroups map[chain.NonceKey]*rowGroup
 	buffered    []*trackedRow
@@ -103,8 +103,8 @@ func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer 
 	return &tracker{
 		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
 		firstStartHeight: startHeight, startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
-		unanswered: map[uint64]*trackedRow{}, nonceGroups: map[chain.NonceKey]*rowGroup{},
-		suspicions: map[uint32]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
+		nonceGroups: map[chain.NonceKey]*rowGroup{},
+		suspicions:  map[uint32]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
 	}
 }
 
@@ -124,7 +124,8 @@ func (t *tracker) addStep(next step, send func(*trackedRow)) {
 			group = t.nonceGroups[row.NonceKey()]
 		}
 		if group == nil {
-			if group = (&rowGroup{first: row, latency: unmeasured}); !t.isGenerated {
+			group, row.ownGroup = &row.ownGroup, rowGroup{first: row, latency: unmeasured}
+			if !t.isGenerated {
 				t.nonceGroups[row.NonceKey()] = group
 			}
 		} else {
@@ -132,7 +133,8 @@ func (t *tracker) addStep(next step, send func(*trackedRow)) {
 		}
 		row.group = group
 		group.unansweredCount++
-		t.unanswered[t.nextJobID], t.buffered = row, append(t.buffered, row)
+		t.unanswered.addRow(row)
+		t.buffered = append(t.buffered, row)
 		t.recordPlanned(row.dueAt)
 		send(row)
 		t.nextJobID++
@@ -158,7 +160,7 @@ func (t *tracker) classifyRow(row *trackedRow, group *rowGroup, kind results.Kin
 // endJobs applies the outcomes of one exchange.
 func (t *tracker) endJobs(delivered delivery) {
 	for _, result := range delivered.outcomes {
-		row := t.unanswered[result.JobID]
+		row := t.unanswered.findRow(result.JobID)
 		if row == nil {
 			continue // Another generator has reported on this reassigned row.
 		}
@@ -191,19 +193,12 @@ func (t *tracker) endJobs(delivered delivery) {
 
 // endUnanswered ends every remaining row as pending.
 func (t *tracker) endUnanswered() {
-	for _, row := range t.listUnanswered() {
+	for _, row := range t.unanswered.listRows() {
 		row.AbandonedUnixMilli = time.Now().UnixMilli()
 		t.endRow(row)
 	}
 	t.writeEndedRows()
 }
-
-// listUnanswered returns the rows in flight, in schedule order.
-func (t *tracker) listUnanswered() []*trackedRow {
-	return slices.SortedFunc(maps.Values(t.unanswered), compareJobIDs)
-}
-
-func compareJobIDs(a, b *trackedRow) int { return cmp.Compare(a.jobID, b.jobID) }
 
 func (t *tracker) applyAnswer(row *trackedRow, result outcome) {
 	answer := result.Result
@@ -233,7 +228,7 @@ func (t *tracker) inferKind(row *trackedRow) results.Kind {
 }
 
 func (t *tracker) endRow(row *trackedRow) {
-	delete(t.unanswered, row.jobID)
+	t.unanswered.removeRow(row.jobID)
 	row.hasEnded = true
 	wasDecided := row.Status == results.Pruned || (row.Height > 0 && row.Height <= t.startHeight && !t.hasNewNonce(row))
 	t.recordRow(row, wasDecided)

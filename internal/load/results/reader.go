@@ -54,7 +54,8 @@ func (r *Reader) Read() (Row, error) {
 	row.To = uint32(r.parseInteger(columnTo, 32))
 	row.Amount = r.parseInteger(columnAmount, 64)
 	row.Nonce = r.parseInteger(columnNonce, 64)
-	row.Reference = r.parseReference(row.ID)
+	identified, _, _ := chain.ParseID(row.ID, chain.Hash{}) // A malformed ID has no reference and no key.
+	row.Reference, row.PublicKey = r.parseReference(identified), identified.PublicKey
 	row.Reason = r.getText(columnReason)
 	row.Node = r.getText(columnNode)
 	row.SentUnixMilli = int64(r.parseOptionalInteger(columnSent))
@@ -99,13 +100,12 @@ func (r *Reader) parseOptionalInteger(column int) uint64 {
 	return r.parseInteger(column, 63)
 }
 
-// parseReference takes the reference from id if its own field is empty, as in a file with only the required columns.
-func (r *Reader) parseReference(id string) uint64 {
+// parseReference takes the reference from the row's ID if its own field is empty, as in a file with only the required columns.
+func (r *Reader) parseReference(identified chain.Payment) uint64 {
 	if r.table.GetField(columnReference) != "" {
 		return r.parseInteger(columnReference, 64)
 	}
-	payment, _, _ := chain.ParseID(id, chain.Hash{}) // A malformed ID has no reference.
-	return payment.Reference
+	return identified.Reference
 }
 
 func (r *Reader) parseDuration(column int) time.Duration {

@@ -1,14 +1,3 @@
-// Package results reads and writes the results file: what a replay sent, and what it was answered.
-//
-// The file is CSV with one line for each transfer of the load:
-//
-//	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
-//	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,
-//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference
-//
-// The header is the format's version: columns are found by name, and those after node are optional.
-// A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
-// must not depend on the order of the lines. Neither Reader nor Writer is safe for concurrent use.
 package results
 
 import (

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -21,6 +22,22 @@ func ReplaceFile(path string, write func(*csv.Writer) error) error {
 // ReplaceFileAfter is ReplaceFile, and calls prepare once the records are on disk. If that fails, the old
 // file stays. A symbolic link is followed, and an existing file gains no permissions.
 func ReplaceFileAfter(path string, write func(*csv.Writer) error, prepare func() error) error {
+	return replaceOutput(path, prepare, func(output io.Writer) error {
+		records := csv.NewWriter(output)
+		if err := write(records); err != nil {
+			return err
+		}
+		records.Flush()
+		return records.Error()
+	})
+}
+
+// ReplaceEncodedFile is ReplaceFile for a caller that has encoded the records.
+func ReplaceEncodedFile(path string, write func(io.Writer) error) error {
+	return replaceOutput(path, func() error { return nil }, write)
+}
+
+func replaceOutput(path string, prepare func() error, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		target, err := filepath.EvalSymlinks(path)
 		if err != nil {
@@ -35,12 +52,11 @@ func ReplaceFileAfter(path string, write func(*csv.Writer) error, prepare func()
 		mode = info.Mode().Perm()
 	}
 	return statefile.Replace(vfs.OS{}, path, mode, func(file statefile.Output) error {
-		records := csv.NewWriter(bufio.NewWriterSize(file, 4*bufferSize))
-		if err := write(records); err != nil {
+		output := bufio.NewWriterSize(file, 4*bufferSize)
+		if err := write(output); err != nil {
 			return err
 		}
-		records.Flush()
-		if err := cmp.Or(records.Error(), file.Sync()); err != nil {
+		if err := cmp.Or(output.Flush(), file.Sync()); err != nil {
 			return err
 		}
 		return prepare()

@@ -1,7 +1,7 @@
 // Package trace reads traces and opening balances, and converts payment exports to both.
 //
-//	trace:     time_ms,from,to,amount,nonce,payment_id,from_name,to_name    from, to and amount are required
-//	balances:  account,balance,name                                         balance is required
+//	trace:     time_ms,from,to,amount,nonce,payment_id,from_name,to_name,to_key    from, to and amount are required
+//	balances:  account,balance,name                                                balance is required
 //
 // Files are streamed, once to validate and once to use, so memory depends on the number of
 // accounts and of gaps in their nonces. No value is rounded or guessed: an error names its
@@ -55,6 +55,9 @@ type Trace struct {
 	HasTimes                 bool
 	// Senders is indexed by account, and ends at the highest account that sends.
 	Senders []Sender
+	// ReceiverKeys has the to_key of each receiver that has one, and HighestKeylessReceiver bounds the receivers of the rows without one.
+	ReceiverKeys           map[uint32]chain.PublicKey
+	HighestKeylessReceiver uint32
 
 	input        inputFile
 	accountCount int
@@ -74,6 +77,7 @@ const (
 	columnPaymentID
 	columnFromName
 	columnToName
+	columnToKey
 )
 
 var traceColumns = []tabular.Column{
@@ -85,6 +89,7 @@ var traceColumns = []tabular.Column{
 	columnPaymentID: {Names: []string{"payment_id"}, Optional: true},
 	columnFromName:  {Names: []string{"from_name"}, Optional: true},
 	columnToName:    {Names: []string{"to_name"}, Optional: true},
+	columnToKey:     {Names: []string{"to_key"}, Optional: true},
 }
 
 // progressRowInterval is a few seconds of parsing.
@@ -108,6 +113,7 @@ func Open(ctx context.Context, path string, accountCount int, reportProgress Pro
 // OpenWithNames is Open, and also checks the trace's names against mapping, unless that is nil.
 func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *customers.Mapping, reportProgress ProgressFunc) (*Trace, error) {
 	trace := &Trace{input: inputFile{path: path}, mapping: mapping, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
+	trace.ReceiverKeys = map[uint32]chain.PublicKey{}
 	err := trace.scanRows(ctx, func(row Row) error {
 		trace.summarizeRow(row)
 		reportProgress.reportRows("checked", trace.RowCount)
@@ -137,6 +143,11 @@ func (t *Trace) summarizeRow(row Row) {
 	t.isUsed[row.From], t.isUsed[row.To] = true, true
 	t.EarliestTime, t.LatestTime = min(t.EarliestTime, row.Time), max(t.LatestTime, row.Time)
 	t.maxDisorder = max(t.maxDisorder, t.LatestTime-row.Time)
+	if row.PublicKey.IsZero() {
+		t.HighestKeylessReceiver = max(t.HighestKeylessReceiver, row.To)
+	} else {
+		t.ReceiverKeys[row.To] = row.PublicKey
+	}
 	if missing := int(row.From) + 1 - len(t.Senders); missing > 0 {
 		t.Senders = append(t.Senders, make([]Sender, missing)...)
 	}
@@ -183,7 +194,7 @@ func (t *Trace) ReadRows(ctx context.Context) iter.Seq2[Row, error] {
 
 // coversRow reports whether the summary of the validated file includes row.
 func (t *Trace) coversRow(row Row) bool {
-	if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) || !t.isUsed[row.From] || !t.isUsed[row.To] {
+	if row.Index >= t.RowCount || int(row.From) >= len(t.Senders) || !t.isUsed[row.From] || !t.isUsed[row.To] || row.PublicKey != t.ReceiverKeys[row.To] {
 		return false
 	}
 	_, isKnownNonce := t.Senders[row.From].FindRank(row.Nonce)
@@ -234,6 +245,9 @@ func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
 	if row.Amount, err = readMinorUnits(table, columnAmount); err != nil {
 		return err
 	}
+	if row.PublicKey, err = t.readReceiverKey(table, row.To); err != nil {
+		return table.WrapError(columnToKey, err)
+	}
 	readText := func(column int) string { return tabular.UnescapeText(table.GetField(column)) }
 	row.Labels = results.Labels{PaymentID: readText(columnPaymentID), FromName: readText(columnFromName), ToName: readText(columnToName)}
 	if err := cmp.Or(t.checkName(table, columnFromName, row.From, row.FromName), t.checkName(table, columnToName, row.To, row.ToName)); err != nil {
@@ -244,6 +258,17 @@ func (t *Trace) parseRow(table *tabular.Reader, row *Row) (err error) {
 		row.Nonce, err = readInteger(table, columnNonce)
 	}
 	return err
+}
+
+// readReceiverKey requires all rows to receiver to have the same to_key, or none.
+func (t *Trace) readReceiverKey(table *tabular.Reader, receiver uint32) (key chain.PublicKey, err error) {
+	if text := table.GetField(columnToKey); text != "" {
+		err = key.UnmarshalText([]byte(text))
+	}
+	if earlier, hasEarlier := t.ReceiverKeys[receiver]; err == nil && hasEarlier && key != earlier {
+		err = fmt.Errorf("expected %s, as in an earlier row to account %d", earlier, receiver)
+	}
+	return key, err
 }
 
 func (t *Trace) checkName(table *tabular.Reader, column int, account uint32, name string) error {

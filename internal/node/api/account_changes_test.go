@@ -106,7 +106,9 @@ func TestAccountChangeHasStrictFields(t *testing.T) {
 		{`"kind":"open_account"`, client.NewOpening(1, key, 0, 0), http.StatusBadRequest},
 		{`"kind":"set_key","amount":"1"`, client.NewKeyReplacement(1, key, 0), http.StatusBadRequest},
 		{`"kind":"transfer","to":1,"amount":"0"`, client.NewKeyReplacement(1, key, 0), http.StatusBadRequest},
-		{`"to":2,"amount":"0"`, client.NewKeyReplacement(1, key, 0), http.StatusBadRequest},
+		{`"to":2,"amount":"0"`, client.Payment{From: 1, To: 2, PublicKey: key}, http.StatusUnprocessableEntity},
+		{`"to":1,"amount":"5"`, client.Payment{From: 1, To: 1, Amount: 5, PublicKey: key}, http.StatusBadRequest},
+		{`"amount":"0"`, client.NewKeyReplacement(1, key, 0), http.StatusBadRequest},
 		{`"kind":"open_account","amount":"0"`, client.NewKeyReplacement(1, key, 0), http.StatusUnprocessableEntity},
 		{`"kind":"set_key"`, client.NewKeyReplacement(1, client.GetPublicKey(o.keys[0]), 0), http.StatusUnprocessableEntity},
 	} {

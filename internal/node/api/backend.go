@@ -127,6 +127,7 @@ type Ledger interface {
 	GetSupply() *big.Int
 	CountAccounts() int
 	AppendKeys(keys []keytable.Key, account uint32, limit int) []keytable.Key
+	GetOpeningKey(account uint32) chain.PublicKey
 }
 
 // NewLedger returns the accounts of state.

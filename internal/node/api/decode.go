@@ -65,7 +65,7 @@ func decodeTransfer(data []byte, accountCount int) (Submission, error) {
 	if parser.values[fieldKind] == nil && parser.values[fieldPublicKey] == nil {
 		payment.To, payment.Amount = parser.parseAccount(fieldTo), parser.parseDecimal(fieldAmount)
 	} else {
-		parser.parseAccountChange(&payment)
+		parser.parseKeyedPayment(&payment)
 	}
 	payment.Nonce = parser.parseDecimal(fieldNonce)
 	if parser.values[fieldReference] != nil {
@@ -142,24 +142,25 @@ func (p *fieldParser) parseAccount(field int) uint32 {
 	return uint32(min(index, chain.NewAccount))
 }
 
-// parseAccountChange sets the fields in which an account change differs from a transfer. Its kind implies its to, and its
-// to its kind, so one of them suffices.
-func (p *fieldParser) parseAccountChange(change *chain.Payment) {
+// parseKeyedPayment sets To, Amount and PublicKey. The kind of an account change implies its to, and its to its kind, so one of them suffices.
+func (p *fieldParser) parseKeyedPayment(payment *chain.Payment) {
 	to, toErr := parseDigits(p.values[fieldTo])
 	switch kind, hasKind := string(unquoteString(p.values[fieldKind])), p.values[fieldKind] != nil; {
 	case kind == client.KindOpenAccount, !hasKind && to == chain.NewAccount:
-		change.To, change.Amount = chain.NewAccount, p.parseDecimal(fieldAmount)
-	case kind == client.KindSetKey, !hasKind && toErr == nil && to == uint64(change.From):
-		if change.To = change.From; p.values[fieldAmount] != nil && p.parseDecimal(fieldAmount) != 0 {
-			p.setFormatError(fieldAmount, "none in a key replacement")
+		payment.To, payment.Amount = chain.NewAccount, p.parseDecimal(fieldAmount)
+	case kind == client.KindSetKey, !hasKind && toErr == nil && to == uint64(payment.From):
+		if payment.To = payment.From; p.values[fieldAmount] != nil && p.parseDecimal(fieldAmount) != 0 {
+			p.setFormatError(fieldAmount, "none in a key replacement, and a transfer to its own sender has no public_key")
 		}
+	case !hasKind && p.values[fieldTo] != nil:
+		payment.To, payment.Amount = p.parseAccount(fieldTo), p.parseDecimal(fieldAmount)
 	default:
-		p.setFormatError(fieldKind, `"open_account" or "set_key" with a public_key, and neither field in a transfer`)
+		p.setFormatError(fieldKind, `"open_account" or "set_key" with a public_key, or a to instead in a transfer`)
 	}
-	if p.values[fieldTo] != nil && (toErr != nil || to != uint64(change.To)) {
-		p.setFormatError(fieldTo, "none with a public_key")
+	if p.values[fieldTo] != nil && (toErr != nil || to != uint64(payment.To)) {
+		p.setFormatError(fieldTo, "none with a kind")
 	}
-	if change.PublicKey.UnmarshalText(unquoteString(p.values[fieldPublicKey])) != nil {
+	if payment.PublicKey.UnmarshalText(unquoteString(p.values[fieldPublicKey])) != nil {
 		p.setFormatError(fieldPublicKey, "a string of 64 hexadecimal digits")
 	}
 }

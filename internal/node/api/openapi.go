@@ -19,7 +19,7 @@ const (
 		"Every JSON answer has accepted_height. A transfer's signature is Ed25519 over 44 bytes: the ASCII tag SNT1, " +
 		"the first 16 bytes of the genesis hash, from (4 bytes), to (4), amount (8) and nonce (8), all big-endian. " +
 		"With a reference other than 0, the first 20 bytes are the tag SNT2, the first 8 bytes of the genesis hash and the reference (8). " +
-		"An opening or a key replacement signs SNA1 or SNK1, the first 8 bytes of the genesis hash, and the SHA-256 of from, to, amount, nonce, reference and public_key."
+		"A transfer to an opened account, an opening and a key replacement sign SNT3, SNA1 and SNK1, the first 8 bytes of the genesis hash, and the SHA-256 of from, to, amount, nonce, reference and public_key."
 )
 
 func nameSchema(schemaType reflect.Type, hint string) string {
@@ -45,7 +45,7 @@ func describeAccountChanges(transfer *huma.Schema, schemas huma.Registry) {
 	schema := schemas.SchemaFromRef(transfer.Ref)
 	schema.Properties["kind"] = &huma.Schema{
 		Type: huma.TypeString, Enum: []any{client.KindOpenAccount, client.KindSetKey},
-		Description: "Absent in a transfer, which needs to and amount. open_account needs public_key and amount, and set_key only public_key.",
+		Description: "Absent in a transfer, which needs to and amount, and public_key if to is an opened account. open_account needs public_key and amount, and set_key only public_key.",
 	}
 	schema.Required = slices.DeleteFunc(schema.Required, func(name string) bool { return name == "to" || name == "amount" })
 }

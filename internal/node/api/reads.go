@@ -83,6 +83,7 @@ func (s *Server) getAccount(_ context.Context, _ State, input *accountInput) (ac
 	err = s.readAccounts(input.Index, func(ledger Ledger, height uint64) {
 		account.Balance, account.NextNonce, account.AcceptedHeight = ledger.GetBalance(account.Index), ledger.GetNextNonce(account.Index), height
 		s.describeKeys(&account, ledger.AppendKeys(nil, account.Index, 2))
+		account.OpeningKey = ledger.GetOpeningKey(account.Index).String()
 	})
 	return account, err
 }

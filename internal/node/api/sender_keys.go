@@ -52,6 +52,8 @@ func (d *memberDecoder) decodeMember(w *waiter, data []byte) {
 	}
 	if transfer.IsAccountChange() {
 		w.err = d.server.checkNewKey(transfer.Payment)
+	} else if transfer.To != transfer.From && (int(transfer.To) >= d.server.genesis.AccountCount || !transfer.PublicKey.IsZero()) {
+		w.err = checkReceiverKey(transfer.Payment, d.keys.GetOpeningKey(transfer.To))
 	}
 	if d.summary.RecordCount > 0 {
 		keys := d.keys.AppendKeys(make([]keytable.Key, 0, 2), transfer.From, 2)
@@ -74,6 +76,22 @@ func (s *Server) checkNewKey(change chain.Payment) error {
 			`field "public_key" is the genesis key of account %d; an account never returns to an earlier key`, change.From)
 	}
 	return nil
+}
+
+// checkReceiverKey fails unless payment names openingKey, which is zero for a genesis account. No later block changes the result.
+// The error omits openingKey, since a sender that copies it would pay whoever has the index.
+func checkReceiverKey(payment chain.Payment, openingKey chain.PublicKey) error {
+	cause := "was opened with another key than public_key; a recovery or a restore may have given its index to another owner, " +
+		"so find the receiver with /v1/account-changes?kind=open_account&public_key="
+	switch {
+	case payment.PublicKey == openingKey:
+		return nil
+	case openingKey.IsZero():
+		cause = "is in the genesis, so a transfer to it has no public_key"
+	case payment.PublicKey.IsZero():
+		cause = "is an opened account, so a transfer to it needs public_key: the key with which the intended receiver's account was opened"
+	}
+	return newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount, "account %d %s", payment.To, cause)
 }
 
 // deferIfUndecided returns failure, unless a block that is not yet durable here gives account more than keyCount keys.

@@ -70,19 +70,5 @@ func (s Starts) ClassifyBlock(chainEpoch, blockEpoch uint32, height uint64) Incl
 	return Kept
 }
 
-// FindCommonHeight returns the greatest height up to maxHeight at which the chains of two epochs have the
-// same block. It returns maxHeight if a Start is missing.
-func (s Starts) FindCommonHeight(firstEpoch, secondEpoch uint32, maxHeight uint64) uint64 {
-	height := maxHeight
-	for firstEpoch != secondEpoch {
-		start, isFound := s.findStart(max(firstEpoch, secondEpoch))
-		if !isFound {
-			return maxHeight
-		}
-		firstEpoch, secondEpoch, height = min(firstEpoch, secondEpoch), start.ParentEpoch, min(height, start.Height-1)
-	}
-	return height
-}
-
 // IsComplete reports whether s has the Start of every recovery in the chain of epoch.
 func (s Starts) IsComplete(epoch uint32) bool { return s.ClassifyBlock(epoch, 0, 0) == Kept }

@@ -22,13 +22,3 @@ func TestClassifyBlockFollowsEveryRecovery(t *testing.T) {
 	require.True(t, starts.IsComplete(3))
 	require.False(t, starts[1:].IsComplete(3))
 }
-
-func TestCommonHeightIsBelowTheStartsThatSeparateTwoEpochs(t *testing.T) {
-	starts := Starts{{Epoch: 1, Height: 10}, {Epoch: 2, Height: 15, ParentEpoch: 1}, {Epoch: 3, Height: 20, ParentEpoch: 1}}
-	for _, test := range []struct {
-		firstEpoch, secondEpoch uint32
-		maxHeight, expected     uint64
-	}{{3, 3, 99, 99}, {3, 1, 99, 19}, {3, 0, 99, 9}, {0, 3, 5, 5}, {3, 2, 99, 14}, {4, 0, 99, 99}} {
-		require.Equal(t, test.expected, starts.FindCommonHeight(test.firstEpoch, test.secondEpoch, test.maxHeight), "%+v", test)
-	}
-}

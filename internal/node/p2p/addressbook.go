@@ -72,8 +72,12 @@ type addressBook struct {
 	revision uint64
 	// profileRevision increases whenever a record is added, or its Profile or Archive changes.
 	profileRevision uint64
-	// namesake is the last received Peer with the node's own name and another address.
-	namesake Peer
+	// duplicate is the latest received Peer with the node's own name and another address, until it has been checked.
+	duplicate Peer
+	// duplicateVersion is the version of its record.
+	duplicateVersion uint64
+	// deferredVersion, unless 0, replaces the node's provisional version when it claims its name.
+	deferredVersion uint64
 	// members is the current roster, or nil if the node does not know it.
 	members *roster.Roster
 	// absences holds the absent peers, most recent first. Their entries do not expire.
@@ -117,14 +121,18 @@ func (b *addressBook) observeSource(now time.Duration, id chain.ValidatorID, sou
 // mergeRecord adds what is new in received. It returns the entry if that changed the digest.
 func (b *addressBook) mergeRecord(now time.Duration, received agedRecord) *entry {
 	if self := *b.self.record; received.ID == self.ID || received.Name == self.Name {
-		if received.Address != self.Address {
-			b.namesake = received.Peer
+		if received.Address != self.Address && (b.duplicate.Name == "" || received.Version > b.duplicateVersion) {
+			b.duplicate, b.duplicateVersion = received.Peer, received.Version
 		}
 		// An earlier process of this node chose a version at least as high. Supersede it.
 		if received.Version < self.Version || received.record == self {
 			return nil
 		}
 		self.Version = max(received.Version+1, received.Version) // Saturates instead of wrapping.
+		if b.deferredVersion != 0 {
+			b.deferredVersion = max(b.deferredVersion, self.Version)
+			return nil
+		}
 		b.replaceSelf(self)
 		return b.self
 	}

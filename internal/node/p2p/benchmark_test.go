@@ -90,7 +90,7 @@ func BenchmarkRelayBlock(b *testing.B) {
 	b.SetBytes(int64(len(block)))
 	report := measureProcess(b, "block")
 	for b.Loop() {
-		sender.SendMessage(2, block)
+		sender.sendMessage(2, block)
 		<-delivered
 	}
 	report(b.N)

@@ -30,6 +30,7 @@ const (
 
 	statusOK    = 0
 	statusError = 1
+	statusBusy  = 2
 )
 
 // Handler answers a Call. Its context ends when the caller stops waiting. It must be idempotent,
@@ -62,8 +63,17 @@ func getIdleTimeout(ctx context.Context) time.Duration {
 	return timeout
 }
 
+// ErrBusy, in a Handler's error, tells the caller that a later call may succeed. The RemoteError then matches it too.
+var ErrBusy = errors.New("the node is busy")
+
 // RemoteError is an error that the peer returned for a Call.
-type RemoteError struct{ Message string }
+type RemoteError struct {
+	Message string
+	IsBusy  bool
+}
+
+// Is supports errors.Is with ErrBusy.
+func (e *RemoteError) Is(target error) bool { return e.IsBusy && target == ErrBusy }
 
 func (e *RemoteError) Error() string { return e.Message }
 
@@ -159,7 +169,7 @@ func (n *Network) exchangeFrames(ctx context.Context, s *stream, method string, 
 	case len(body) == 0:
 		return nil, errors.New("response has no status byte")
 	case body[0] != statusOK:
-		return nil, &RemoteError{string(body[1:])}
+		return nil, &RemoteError{string(body[1:]), body[0] == statusBusy}
 	}
 	return body[1:], nil
 }
@@ -214,6 +224,8 @@ func (n *Network) serveCall(ctx context.Context, s *stream, request callRequest)
 	defer func() { release() }()
 	response, err := handler.(Handler)(context.WithValue(ctx, afterReplyKey{}, &release), s.peer, request.payload)
 	switch {
+	case errors.Is(err, ErrBusy):
+		return n.sendFrame(s, maxCallTimeout, []byte{statusBusy}, []byte(err.Error()))
 	case err != nil:
 		return sendError("%v", err)
 	case len(response) > MaxResponseSize:

@@ -70,7 +70,7 @@ type counterSet [counterCount]atomic.Uint64
 func (s *counterSet) add(which counter, amount int) { s[which].Add(uint64(amount)) }
 
 // GetCounters returns every counter by its snake_case name. Counters only grow, and
-// docs/network.md says what each one counts.
+// the package comment explains them.
 func (n *Network) GetCounters() map[string]uint64 {
 	values := make(map[string]uint64, counterCount)
 	for which, name := range counterNames {

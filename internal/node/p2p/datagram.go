@@ -20,8 +20,8 @@ type Datagram struct {
 	SenderVersion uint64
 }
 
-// GetRecordVersion returns the version of the node's own record. It starts at the wall clock's
-// microseconds, so it distinguishes the processes that have used one key.
+// GetRecordVersion returns the version of the node's own record. It is random at first, and then
+// at least the wall clock's microseconds, so it distinguishes the processes that have used one key.
 func (n *Network) GetRecordVersion() uint64 { return n.getOwnRecord().Version }
 
 // datagramSender holds the buffers for outgoing datagrams. Its mutex is taken before gossipMutex.

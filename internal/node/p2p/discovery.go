@@ -71,17 +71,24 @@ func (n *Network) findRoute(peer chain.ValidatorID) route {
 	return n.gossip.book.findRoute(n.getTime(), peer)
 }
 
-// updateGossip runs change under the gossip mutex, and wakes runGossip if its deadline moved forward.
+// updateGossip runs change under the gossip mutex. It wakes runGossip if its deadline moved forward, and checkDuplicates if that has work.
 func (n *Network) updateGossip(change func(now time.Duration)) {
 	n.gossipMutex.Lock()
 	defer n.gossipMutex.Unlock()
 	previousDeadline := n.gossip.getDeadline()
 	change(n.getTime())
 	if n.gossip.getDeadline() < previousDeadline {
-		select {
-		case n.gossipWakeup <- struct{}{}:
-		default:
-		}
+		signalWakeup(n.gossipWakeup)
+	}
+	if n.gossip.book.duplicate.Name != "" {
+		signalWakeup(n.duplicateWakeup)
+	}
+}
+
+func signalWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
 	}
 }
 

@@ -19,11 +19,11 @@ func TestMessagesThatOverflowTheSocketArriveWholeAndInOrder(t *testing.T) {
 	}})
 	sender := startNode(t, newTestConfig(1))
 	sender.introducePeer(receiver)
-	sender.SendMessage(2)
+	sender.sendMessage(2)
 	require.Empty(t, <-received)
 
 	for index := range byte(messageCount) { // The receiver reads only the first meanwhile.
-		sender.SendMessage(2, []byte{index}, bytes.Repeat([]byte{index}, maxImmediateBytes-1))
+		sender.sendMessage(2, []byte{index}, bytes.Repeat([]byte{index}, maxImmediateBytes-1))
 	}
 	for index := range byte(messageCount) {
 		require.True(t, bytes.Equal(bytes.Repeat([]byte{index}, maxImmediateBytes), <-received), "message %d", index)
@@ -37,8 +37,8 @@ func TestTailOfALargeMessageIsReadIntoClaimedMemory(t *testing.T) {
 	}})
 	sender, tail := startNode(t, newTestConfig(1)), bytes.Repeat([]byte{7}, minSplitBytes)
 	sender.introducePeer(receiver)
-	sender.SendMessage(2, []byte("yes"), tail)
-	sender.SendMessage(2, []byte("not"), tail)
+	sender.sendMessage(2, []byte("yes"), tail)
+	sender.sendMessage(2, []byte("not"), tail)
 	claimed, unclaimed := <-received, <-received
 	require.Equal(t, [][]byte{[]byte("yes"), tail, tail}, [][]byte{claimed.Payload, claimed.Tail, memory})
 	require.Equal(t, [][]byte{append([]byte("not"), tail...), nil}, [][]byte{unclaimed.Payload, unclaimed.Tail})

@@ -235,6 +235,9 @@ func (g *gossiper) receiveGossip(now time.Duration, wallClock time.Time, receive
 	switch {
 	case kind == kindGossipReply:
 		g.skew.addSample(now, sender, now-message.sentAt, message.wallClock)
+		if g.book.duplicate.Name == "" { // buildReply includes the record that holds the requester's name.
+			g.claimName(now)
+		}
 	case kind == kindGossipRequest && len(message.records) > 0:
 		// The first record is the requester's own. Its address is authenticated, and the source is not.
 		address := netip.MustParseAddrPort(message.records[0].Address)

@@ -108,17 +108,23 @@ func startNode(t testing.TB, config Config) *testNode {
 	return listenNode(t, config).runRecording(t)
 }
 
-// startPair returns nodes 1 and 2 once they know each other.
+// startPair returns nodes 1 and 2 once each has the other's claimed record version. A stream that is opened
+// under a provisional version is replaced after the claim.
 func startPair(t testing.TB) (first, second *testNode) {
 	t.Helper()
 	first = startNode(t, newTestConfig(1))
 	second = startNode(t, newTestConfig(2, first.address))
 	waitForFullMesh(t, first, second)
+	clocktest.WaitUntil(t, testTimeout, "both routes have a claimed version", func() bool {
+		return min(first.findRoute(second.id).version, second.findRoute(first.id).version) >= minClaimedVersion
+	})
 	return first, second
 }
 
-// introducePeer gives n the record of peer without any traffic.
+// introducePeer gives n the record of peer without any traffic. It first claims the name of peer, so that
+// the record's version is final and no later claim replaces a stream to peer.
 func (n *testNode) introducePeer(peer *testNode) {
+	peer.updateGossip(peer.gossip.claimName)
 	introduced := agedRecord{record: *peer.getOwnRecord()}
 	n.updateGossip(func(now time.Duration) { n.gossip.book.mergeRecord(now, introduced) })
 }
@@ -196,4 +202,9 @@ func generateBytes(length int) []byte {
 	data := make([]byte, length)
 	requireValue(cryptorand.Read(data))
 	return data
+}
+
+func (n *testNode) sendMessage(to chain.ValidatorID, parts ...[]byte) {
+	n.QueueMessage(to, parts...)
+	n.FlushMessages()
 }

@@ -31,7 +31,7 @@ func TestSlowLinkLimitsTheRate(t *testing.T) {
 	message := string(make([]byte, 200_000))
 	for _, pair := range [][2]*testNode{{slow, healthy}, {healthy, slow}} {
 		startedAt := time.Now()
-		pair[0].SendMessage(pair[1].id, []byte(message))
+		pair[0].sendMessage(pair[1].id, []byte(message))
 		requireNextPayload(t, pair[1].messages, pair[0].id, message)
 		require.GreaterOrEqual(t, time.Since(startedAt), 200*time.Millisecond-timerSlack)
 	}

@@ -45,6 +45,9 @@ type Config struct {
 	// GetRoster, if set, returns the current roster, or nil while the node is behind. It lets the
 	// address book drop departed validators early.
 	GetRoster func() *roster.Roster
+	// CheckDuplicate, if set, is called with a record that has this node's name and another address. It returns an
+	// error, which ends Run, if that process runs and should keep the name. Otherwise this node's record replaces it.
+	CheckDuplicate func(context.Context, Peer) error
 	// EmulatedRoundTrips maps a site to a round trip. Traffic from that site is delayed by half of it.
 	EmulatedRoundTrips map[string]time.Duration
 	// ReceiveInterval, on Linux, is a pause after each batch of datagrams in which the next batch
@@ -99,6 +102,8 @@ type Network struct {
 	gossip      *gossiper
 	// gossipWakeup signals that the gossiper's deadline has moved forward.
 	gossipWakeup chan struct{}
+	// duplicateWakeup signals that addressBook.duplicate is set.
+	duplicateWakeup chan struct{}
 	// advertiser belongs to maintainAddresses.
 	advertiser                                         *advertiser
 	versionConflict, isolationCause, ipVersionConflict finding
@@ -175,7 +180,7 @@ func Listen(config Config) (*Network, error) {
 		config: config, id: self.ID, siteTag: computeSiteTag(self.Site), delays: delays, startedAt: time.Now(),
 		socket: socket, sender: datagramSender{batch: transport.NewBatch(maxPacketSize)},
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
-		gossipWakeup: make(chan struct{}, 1), advertiser: advertiser,
+		gossipWakeup: make(chan struct{}, 1), duplicateWakeup: make(chan struct{}, 1), advertiser: advertiser,
 		listener: listener,
 		attempts: attemptTable{capacity: descriptors.GetBudget().PeerHandshakes},
 		streams:  streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},
@@ -185,6 +190,7 @@ func Listen(config Config) (*Network, error) {
 	}
 	n.authenticator.Store(newAuthenticator(config.Credential))
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.gossip.book.makeVersionProvisional()
 	n.loadPeerFile()
 	return n, nil
 }
@@ -201,8 +207,8 @@ func buildOwnRecord(config Config, advertised, bound netip.AddrPort) (record, er
 	return self, self.validate()
 }
 
-// Run serves peers until ctx ends or Close is called, and then returns nil, or until a socket
-// fails. The Network is closed when it returns. Run may be called once.
+// Run serves peers until ctx ends or Close is called, and then returns nil, or until a socket or
+// Config.CheckDuplicate fails. The Network is closed when it returns. Run may be called once.
 func (n *Network) Run(ctx context.Context, handlers Handlers) error {
 	n.handlers = handlers
 	close(n.started)
@@ -211,6 +217,7 @@ func (n *Network) Run(ctx context.Context, handlers Handlers) error {
 	n.startTask(n.closeIdleStreams)
 	n.startTask(n.maintainAddresses)
 	n.startTask(n.runGossip)
+	n.startTask(n.checkDuplicates)
 	n.startTask(n.maintainPeerFile)
 	select {
 	case <-ctx.Done():

@@ -27,7 +27,7 @@ func requireAllServices(t *testing.T, sender, receiver *testNode) {
 	t.Helper()
 	sender.sendText(receiver.id, "datagram")
 	requireNextPayload(t, receiver.datagrams, sender.id, "datagram")
-	sender.SendMessage(receiver.id, []byte("mess"), nil, []byte("age"))
+	sender.sendMessage(receiver.id, []byte("mess"), nil, []byte("age"))
 	requireNextPayload(t, receiver.messages, sender.id, "message")
 	sender.requireEcho(t, receiver.id)
 }
@@ -101,7 +101,7 @@ func TestOtherNetworksNeverJoin(t *testing.T) {
 		outsider.introducePeer(member)
 		_, err := outsider.Call(t.Context(), 1, "echo", nil)
 		requireErrorContains(t, err, expected)
-		outsider.SendMessage(1, []byte("message"))
+		outsider.sendMessage(1, []byte("message"))
 		member.waitForCounter(t, streamsRefused, 2)
 		requireEqual(t, len(member.ListPeers())+len(member.messages)+len(member.datagrams), 0)
 	}
@@ -275,7 +275,7 @@ func TestPartitionDropsAllTrafficUntilHealed(t *testing.T) {
 		sender, receiver := pair[0], pair[1]
 		expectedBytes := receiver.counters[streamBytesReceived].Load() + 1000
 		sender.sendText(receiver.id, "cut")
-		sender.SendMessage(receiver.id, make([]byte, 1000))
+		sender.sendMessage(receiver.id, make([]byte, 1000))
 		receiver.waitForCounter(t, streamBytesReceived, expectedBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		_, err := sender.Call(ctx, receiver.id, "echo", nil)
@@ -316,7 +316,7 @@ func TestEmulatedRoundTripDelaysEveryService(t *testing.T) {
 	}
 	for index := range 50 {
 		first.sendText(2, fmt.Sprint(index))
-		first.SendMessage(2, []byte(fmt.Sprint(index)))
+		first.sendMessage(2, []byte(fmt.Sprint(index)))
 	}
 	for index := range 50 {
 		requireNextPayload(t, second.datagrams, 1, fmt.Sprint(index))

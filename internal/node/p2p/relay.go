@@ -75,12 +75,6 @@ type relayQueues struct {
 	unflushed []chain.ValidatorID
 }
 
-// SendMessage is QueueMessage and FlushMessages.
-func (n *Network) SendMessage(to chain.ValidatorID, parts ...[]byte) {
-	n.QueueMessage(to, parts...)
-	n.FlushMessages()
-}
-
 // QueueMessage queues the concatenation of parts for a peer, until the next FlushMessages. It does not copy the
 // bytes, so the caller must not modify them afterwards. Undeliverable messages are dropped and counted.
 func (n *Network) QueueMessage(to chain.ValidatorID, parts ...[]byte) {

@@ -24,10 +24,10 @@ func (n *testNode) countStreams() int {
 func TestOneRelayStreamServesBothDirectionsUntilIdle(t *testing.T) {
 	first, second := startPair(t)
 	largest := generateBytes(MaxMessageSize)
-	first.SendMessage(2, largest, []byte{0})
-	first.SendMessage(2, largest[:10], largest[10:])
+	first.sendMessage(2, largest, []byte{0})
+	first.sendMessage(2, largest[:10], largest[10:])
 	requireNextPayload(t, second.messages, 1, string(largest))
-	second.SendMessage(1, []byte("reply"))
+	second.sendMessage(1, []byte("reply"))
 	requireNextPayload(t, first.messages, 2, "reply")
 	requireEqual(t, second.counters[streamsOpened].Load(), 1)
 	requireEqual(t, first.counters[messagesDropped].Load(), 1)
@@ -59,16 +59,16 @@ func TestPausedPeersDoNotBlockOthers(t *testing.T) {
 
 	block := make([]byte, 400<<10)
 	for index := range 200 {
-		sender.SendMessage(3, block)
-		sender.SendMessage(4, block)
-		sender.SendMessage(2, []byte(fmt.Sprint(index)))
+		sender.sendMessage(3, block)
+		sender.sendMessage(4, block)
+		sender.sendMessage(2, []byte(fmt.Sprint(index)))
 		requireNextPayload(t, healthy.messages, sender.id, fmt.Sprint(index))
 	}
 	sender.waitForCounter(t, messagesDropped, 200)
 
 	resumeReading()
 	clocktest.WaitUntil(t, testTimeout, "the resumed peer receives messages", func() bool {
-		sender.SendMessage(4, []byte("new"))
+		sender.sendMessage(4, []byte("new"))
 		return len(unreading.messages) > 0
 	})
 	clocktest.WaitUntil(t, testTimeout, "all queues are deleted", func() bool {
@@ -82,7 +82,7 @@ func TestUndeliverableMessageExpiresByDefault(t *testing.T) {
 	t.Parallel()
 	sender, sentAt := listenNode(t, newTestConfig(1)), time.Now()
 	sender.config.readExpiryClock = nil
-	sender.SendMessage(2, []byte("message"))
+	sender.sendMessage(2, []byte("message"))
 	sender.waitForCounter(t, messagesDropped, 1)
 	require.GreaterOrEqual(t, time.Since(sentAt), messageExpiry)
 }
@@ -90,7 +90,7 @@ func TestUndeliverableMessageExpiresByDefault(t *testing.T) {
 func TestQueuedMessageFollowsAPeerThatMoves(t *testing.T) {
 	sender, old := startPair(t)
 	old.Close()
-	sender.SendMessage(2, []byte("queued"))
+	sender.sendMessage(2, []byte("queued"))
 	sender.waitForCounter(t, dialFailures, 1)
 	requireNextPayload(t, startNode(t, newTestConfig(2, sender.address)).messages, 1, "queued")
 }
@@ -154,7 +154,13 @@ func TestCallLimitsAndErrors(t *testing.T) {
 		requireErrorContains(t, err, test.expected)
 		_, isRemote := errors.AsType[*RemoteError](err)
 		requireEqual(t, isRemote, test.isRemote)
+		require.NotErrorIs(t, err, ErrBusy)
 	}
+	server.Handle("busy", func(context.Context, chain.ValidatorID, []byte) ([]byte, error) {
+		return nil, fmt.Errorf("%w: try later", ErrBusy)
+	})
+	_, err = client.Call(t.Context(), 2, "busy", nil)
+	require.ErrorIs(t, err, ErrBusy)
 	requireEqual(t, client.counters[streamsOpened].Load(), 1)
 	_, err = client.Call(t.Context(), 42, "echo", nil)
 	requireEqual(t, errors.Is(err, ErrUnknownPeer), true)
@@ -185,7 +191,7 @@ func TestBusyServerRefusesCallsButServesOtherTraffic(t *testing.T) {
 	}
 	requireErrorContains(t, receiveValue(t, results), "busy")
 	requireEqual(t, server.counters[callsServed].Load(), maxServedCalls)
-	client.SendMessage(2, []byte("message"))
+	client.sendMessage(2, []byte("message"))
 	requireNextPayload(t, server.messages, 1, "message")
 	client.sendText(2, "datagram")
 	requireNextPayload(t, server.datagrams, 1, "datagram")

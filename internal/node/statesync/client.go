@@ -55,7 +55,8 @@ type Client struct {
 
 	mutex sync.Mutex
 	// failures holds the last failure of each peer within failurePenalty, so the address book bounds it.
-	failures map[chain.ValidatorID]peerFailure
+	failures         map[chain.ValidatorID]peerFailure
+	lookupAnswerTime answerTime
 }
 
 type peerFailure struct {
@@ -173,7 +174,7 @@ func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 		var busyPeers []chain.ValidatorID
 		reply, err = askInTurn(ctx, c, peers, rotation, func(peer chain.ValidatorID) (Reply, error) {
 			reply, err := ask(peer)
-			if isRefusal(err, errTooManyDownloads) {
+			if errors.Is(err, p2p.ErrBusy) {
 				busyPeers = append(busyPeers, peer)
 			}
 			return reply, err
@@ -182,12 +183,6 @@ func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 			return reply, err
 		}
 	}
-}
-
-// isRefusal reports whether err is a peer's answer with the text of refusal.
-func isRefusal(err, refusal error) bool {
-	remote, isRemote := errors.AsType[*p2p.RemoteError](err)
-	return isRemote && remote.Message == refusal.Error()
 }
 
 // askInTurn is one pass of askAny over peers.

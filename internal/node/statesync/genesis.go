@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -123,7 +125,7 @@ func (c *Client) fetchAccounts(ctx context.Context, file vfs.File, peer chain.Va
 func (c *Client) fetchAccountsChunk(ctx context.Context, peer chain.ValidatorID, index int) ([]byte, error) {
 	for {
 		chunk, err := c.callBulk(ctx, peer, methodAccountsChunk, chunkRequest{Index: index})
-		if !isRefusal(err, errBusy) || !clock.Sleep(ctx, genesisRetryInterval) {
+		if !errors.Is(err, p2p.ErrBusy) || !clock.Sleep(ctx, genesisRetryInterval) {
 			return chunk, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 )
 
 const (
-	// lookupStagger is how long a look-up waits for one peer before it also asks the next.
-	lookupStagger = 150 * time.Millisecond
+	// A look-up waits for one peer for lookupStagger, or for staggerFactor times what an answer has lately taken, before it also
+	// asks the next. Otherwise an overload would multiply its own calls, and the end of each further one costs a stream.
+	lookupStagger, maxLookupStagger = 150 * time.Millisecond, time.Second
+	staggerFactor                   = 3
+	// answerTimeHalfLife is the time in which a slow answer loses half of that effect.
+	answerTimeHalfLife = 5 * time.Second
 	// lookupSampleLifetime is how long look-ups share a sample, since a draw reads the whole address book.
 	lookupSampleLifetime = time.Second
 )
@@ -33,6 +38,30 @@ func (c *Client) getLookupPeers() []chain.ValidatorID {
 	return c.sortIDsFailedLast(sample.peers)
 }
 
+// answerTime is the longest recent time in which a peer supplied a use.
+type answerTime struct {
+	duration time.Duration
+	at       time.Time
+}
+
+func (a answerTime) getDecayed() time.Duration {
+	return time.Duration(float64(a.duration) * math.Exp2(-float64(time.Since(a.at))/float64(answerTimeHalfLife)))
+}
+
+func (c *Client) getLookupStagger() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return min(max(staggerFactor*c.lookupAnswerTime.getDecayed(), lookupStagger), maxLookupStagger)
+}
+
+// recordUse ends the penalty of a peer that has supplied a use, however slowly, since few others may have that history.
+func (c *Client) recordUse(peer chain.ValidatorID, duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.failures, peer)
+	c.lookupAnswerTime = answerTime{max(duration, c.lookupAnswerTime.getDecayed()), time.Now()}
+}
+
 // FindNonceUse asks peers who used key: one at a time and archive nodes first, so that the
 // common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
 // report, nil means that each of unsearched, the heights that the caller lacks, was searched or is discarded.
@@ -46,7 +75,7 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 		return NonceReport{Use: &use}, nil
 	}
 	var unverifiedErr error
-	peers := c.getLookupPeers()
+	peers, staggerTime := c.getLookupPeers(), c.getLookupStagger()
 	results := make(chan result, len(peers))
 	openCalls := 0
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,8 +87,10 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 	askPeer := func(peer chain.ValidatorID) {
 		startedAt := time.Now()
 		report, err := c.fetchNonceReport(ctx, peer, key)
-		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > lookupStagger) {
+		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > staggerTime) {
 			c.recordFailure(peer)
+		} else if err == nil && report.Use != nil {
+			c.recordUse(peer, time.Since(startedAt))
 		}
 		results <- result{peer, report, err}
 	}
@@ -68,7 +99,7 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 		var stagger <-chan time.Time
 		if len(peers) > 0 {
 			go askPeer(peers[0])
-			peers, openCalls, stagger = peers[1:], openCalls+1, time.After(lookupStagger)
+			peers, openCalls, stagger = peers[1:], openCalls+1, time.After(staggerTime)
 		}
 		select {
 		case <-stagger:

@@ -2,10 +2,11 @@ package statesync
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -18,7 +19,7 @@ const (
 	maxPacedRequests = 12
 )
 
-var errTooManyDownloads = errors.New("other peers are downloading from this node")
+var errTooManyDownloads = fmt.Errorf("%w: other peers are downloading from it", p2p.ErrBusy)
 
 // pacer builds one bulk reply at a time, with a pause after each. Consensus thus waits behind one reply
 // at most, however many peers catch up at once.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
@@ -230,13 +231,13 @@ func (c *batchCache[T]) loadItem(ctx context.Context, height uint64, download fu
 		itemContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
 		defer cancel()
 		for { // Concurrent reads of this node alone can exceed a holder's maxPacedRequests.
-			if batch, err := download(itemContext, 1); !isRefusal(err, errTooManyDownloads) || !clock.Sleep(itemContext, busyRetryInterval) {
+			if batch, err := download(itemContext, 1); !errors.Is(err, p2p.ErrBusy) || !clock.Sleep(itemContext, busyRetryInterval) {
 				return batch, err
 			}
 		}
 	}
 	batch, err := downloadBatch(batchContext, batchSize)
-	if err != nil && batchContext.Err() != nil || hasDeadline && batchSize > 1 && isRefusal(err, errTooManyDownloads) {
+	if err != nil && batchContext.Err() != nil || hasDeadline && batchSize > 1 && errors.Is(err, p2p.ErrBusy) {
 		if c.resetBatchSize(height); ctx.Err() == nil {
 			batch, err = downloadBatch(ctx, 1)
 		}

@@ -161,7 +161,7 @@ type leaseTable struct {
 	expiries map[chain.ValidatorID]time.Time
 }
 
-var errBusy = errors.New("other peers are downloading the genesis from this node")
+var errBusy = fmt.Errorf("%w: other peers are downloading the genesis from it", p2p.ErrBusy)
 
 func (t *leaseTable) renewLease(peer chain.ValidatorID, now time.Time) error {
 	t.mutex.Lock()

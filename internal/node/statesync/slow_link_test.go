@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,7 @@ type slowLink struct {
 func (l slowLink) Call(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error) {
 	reply, err := l.testPeer.Call(ctx, to, method, request)
 	if err != nil {
-		return nil, &p2p.RemoteError{Message: err.Error()}
+		return nil, &p2p.RemoteError{Message: err.Error(), IsBusy: errors.Is(err, p2p.ErrBusy)}
 	}
 	if err := l.carry(ctx, to, method); err != nil {
 		return nil, err
@@ -169,7 +170,7 @@ func TestReadWaitsForBusyHolder(t *testing.T) {
 		busyUntil := time.Now().Add(time.Second)
 		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
 			if method == methodBlocks && time.Now().Before(busyUntil) {
-				return &p2p.RemoteError{Message: errTooManyDownloads.Error()}
+				return &p2p.RemoteError{Message: errTooManyDownloads.Error(), IsBusy: true}
 			}
 			return nil
 		}}
@@ -185,7 +186,7 @@ func TestSequentialReadWaitsForBusyHolderBeyondItsDeadline(t *testing.T) {
 		var busyUntil time.Time
 		local.client.network = slowLink{local, func(_ context.Context, _ chain.ValidatorID, method string) error {
 			if method == methodBlocks && time.Now().Before(busyUntil) {
-				return &p2p.RemoteError{Message: errTooManyDownloads.Error()}
+				return &p2p.RemoteError{Message: errTooManyDownloads.Error(), IsBusy: true}
 			}
 			return nil
 		}}

@@ -162,17 +162,12 @@ func (c *Client) RemoveRelease(ctx context.Context, name string) error {
 
 // RunTask implements host.Host. It sends only the task's name and the request.
 func (c *Client) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
-	return postJSON[json.RawMessage](ctx, c, "tasks/"+url.PathEscape(task.GetName()), request)
+	return c.postBody(ctx, "tasks/"+url.PathEscape(task.GetName()), bytes.NewReader(request))
 }
 
 // RunInputTask implements host.Host.
 func (c *Client) RunInputTask(ctx context.Context, task host.AnyTask, request json.RawMessage, input io.Reader) (json.RawMessage, error) {
-	body, err := c.sendRequest(ctx, http.MethodPost, "input-tasks/"+url.PathEscape(task.GetName()), io.MultiReader(bytes.NewReader(request), strings.NewReader("\n"), input))
-	if err != nil {
-		return nil, err
-	}
-	response, err := io.ReadAll(body)
-	return response, errors.Join(err, body.Close())
+	return c.postBody(ctx, "input-tasks/"+url.PathEscape(task.GetName()), io.MultiReader(bytes.NewReader(request), strings.NewReader("\n"), input))
 }
 
 func formatFilePath(file host.File) string {
@@ -183,21 +178,26 @@ func formatFilePath(file host.File) string {
 	return path
 }
 
-func postJSON[Response any](ctx context.Context, c *Client, path string, request any) (Response, error) {
-	var response Response
+func postJSON[Response any](ctx context.Context, c *Client, path string, request any) (response Response, err error) {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return response, err
 	}
-	body, err := c.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(encoded))
+	data, err := c.postBody(ctx, path, bytes.NewReader(encoded))
 	if err != nil {
 		return response, err
 	}
-	data, err := io.ReadAll(body)
-	if err := errors.Join(err, body.Close()); err != nil {
-		return response, err
-	}
 	return response, json.Unmarshal(data, &response)
+}
+
+// postBody returns the whole body of a response with status 200.
+func (c *Client) postBody(ctx context.Context, path string, request io.Reader) ([]byte, error) {
+	body, err := c.sendRequest(ctx, http.MethodPost, path, request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := io.ReadAll(body)
+	return response, errors.Join(err, body.Close())
 }
 
 // sendRequest returns the body of a response with status 200, which the caller closes.

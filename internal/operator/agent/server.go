@@ -303,6 +303,10 @@ func newJSONHandler[Request, Response any](maxSize int64, call func(context.Cont
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
+		if encoded, isEncoded := any(response).(json.RawMessage); isEncoded {
+			_, _ = writer.Write(encoded) // The encoder would scan and copy it.
+			return
+		}
 		_ = json.NewEncoder(writer).Encode(response)
 	}
 }

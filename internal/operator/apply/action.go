@@ -71,8 +71,7 @@ func (e *Executor) CallHostsWithHeights(ctx context.Context, request host.Action
 	request.Preconditions = cmp.Or(request.Preconditions, getPreconditions(ctx, request.Action))
 	candidates := request.BootstrapAddresses
 	if len(candidates) == 0 {
-		active := collections.Filter(current.ListNodes(), func(node inventory.Node) bool { return node.State == inventory.Active && node.PeerAddress != "" })
-		candidates = collections.Map(active, func(node inventory.Node) string { return node.PeerAddress })
+		candidates = ListActiveAddresses(current.ListNodes())
 	}
 	nodes := collections.Map(current.FindEntries(request.Names), func(entry *spec.NodeEntry) inventory.Node { return entry.Node })
 	group, namesByHost := e.GroupByHost(current, nodes)
@@ -176,6 +175,12 @@ func (e *Executor) ConfigureNodes(ctx context.Context, names []string, change ho
 		return host.ConfigureTask.Call(ctx, target, host.ConfigureRequest{Names: namesByHost[address], ConfigChange: change})
 	})
 	return plan.JoinHostFailures(failures)
+}
+
+// ListActiveAddresses returns the peer addresses of the active ones of nodes.
+func ListActiveAddresses(nodes []inventory.Node) []string {
+	active := collections.Filter(nodes, func(node inventory.Node) bool { return node.State == inventory.Active && node.PeerAddress != "" })
+	return collections.Map(active, func(node inventory.Node) string { return node.PeerAddress })
 }
 
 func drawBootstrapAddresses(candidates []string) []string {

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -190,8 +191,13 @@ func (s *saver) copyFromNode(ctx context.Context, node inventory.NodeStatus, mis
 			missing.First = max(missing.First, stored.LastHeight+1)
 		}
 	}
-	for missing.First <= missing.Last && ctx.Err() == nil {
-		encoded := s.sources.readBlocks(ctx, node, missing)
+	readMissing := func() []byte {
+		if missing.First > missing.Last {
+			return nil
+		}
+		return s.sources.readBlocks(ctx, node, missing)
+	}
+	for encoded := readMissing(); len(encoded) > 0 && ctx.Err() == nil; {
 		read, _, err := decodeSegment(encoded)
 		if err != nil || read.FirstHeight < missing.First || read.LastHeight > missing.Last {
 			return nil // Other nodes may have these heights, and checkChain reports those that none has.
@@ -200,9 +206,16 @@ func (s *saver) copyFromNode(ctx context.Context, node inventory.NodeStatus, mis
 			if read.LastHeight > s.state.Height {
 				return nil // Only its child can prove a block above the snapshot.
 			}
+			encoded = readMissing()
 			continue
 		}
-		if read.Key, err = s.bucket.Write(ctx, history.FormatBlockObjectPrefix(read.getHeights(), read.BlockID), encoded); err != nil {
+		var writer sync.WaitGroup // The next segment is read during the write.
+		written := encoded
+		writer.Go(func() {
+			read.Key, err = s.bucket.Write(ctx, history.FormatBlockObjectPrefix(read.getHeights(), read.BlockID), written)
+		})
+		encoded = readMissing()
+		if writer.Wait(); err != nil {
 			return err
 		}
 		read.IsUnchecked = overlapsAny(read.getHeights(), node.Detail.UncheckedRanges)

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // AdoptHistory makes the chain record the IDs of the blocks at heights that the named node withholds. It
@@ -84,6 +85,11 @@ func listUnprovenAnchors(ctx context.Context, network *apply.Executor, source in
 	sourceHost, err := network.ConnectHost(source.Host)
 	if err != nil {
 		return nil, err
+	}
+	for _, heights := range missing {
+		if _, err := findHighestBlock(ctx, sourceHost, source.Name, interval.Range(heights)); err != nil { // The log may close a gap.
+			return nil, err
+		}
 	}
 	gaps, err := FillGapTask.Call(ctx, sourceHost, gapRequest[[]byte]{Name: source.Name}) // Without blocks, it only lists the gaps.
 	if err != nil {

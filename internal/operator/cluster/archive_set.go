@@ -216,6 +216,9 @@ func Discard(ctx context.Context, network *apply.Executor, heights inventory.Hei
 			if err := checkNoDrainedNodeHolds(ctx, network, current, missing); err != nil {
 				return nil, fmt.Errorf("%w. Run 'snownet up', which copies them to an archive node, or pass --force", err)
 			}
+			if err := checkNoLogHolds(ctx, network, current, missing); err != nil {
+				return nil, fmt.Errorf("%w. See 'Lost blocks' in docs/archives.md, or pass --force", err)
+			}
 		}
 		return collections.Map(heights.Subtract(current.GetArchiveSet().Discarded), func(kept client.HeightRange) client.ArchiveChange {
 			return client.ArchiveChange{Kind: client.Discard, Heights: kept}

@@ -46,6 +46,15 @@ func promoteSuccessors(ctx context.Context, network *apply.Executor, current inv
 	return true, network.UpdateNodes(ctx, names, func(entry *spec.NodeEntry) { entry.Archive, entry.IsPromotionPending = true, false })
 }
 
+// repeatPromotions promotes again the nodes whose record has the archive role, but whose process was never told.
+func repeatPromotions(ctx context.Context, network *apply.Executor, current inventory.Inventory) error {
+	unaware := current.Filter(func(status inventory.NodeStatus) bool {
+		return status.State == inventory.Active && status.Archive && !plan.IsUncontrolled(status) && status.IsServing() && !status.Detail.Archive
+	})
+	_, err := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Promote, Names: inventory.ListNames(unaware)})
+	return err
+}
+
 // restoreArchiveCount chooses the successors of leavers again, after they were told to leave. Drains that ran
 // at the same time, in any directory, may have chosen one successor or counted on each other's leavers.
 // The last of them to get here sees all those leavers.

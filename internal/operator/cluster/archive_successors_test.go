@@ -7,6 +7,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
 )
 
 func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
@@ -21,6 +22,16 @@ func TestUnreadableArchiveDoesNotPreventASuccessor(t *testing.T) {
 	require.False(t, getStatuses(t, network)[2].Archive, "n0 is an intact archive node")
 	require.NoError(t, ReplaceLostArchives(t.Context(), network, current, []string{"n1"}, []string{"n2"}))
 	require.True(t, getStatuses(t, network)[2].Archive)
+}
+
+// The operator's directory keeps a promotion that a restore of the hosts has undone.
+func TestStatusListsNoArchiveRoleThatOnlyTheDirectoryHas(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n1"}, func(entry *spec.NodeEntry) { entry.Archive = true }))
+	status := getStatuses(t, network)[1]
+	require.False(t, status.Detail.Archive)
+	require.False(t, status.Archive)
 }
 
 func TestFailedPromotionListsNoArchiveNode(t *testing.T) {

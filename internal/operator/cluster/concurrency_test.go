@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
 )
 
 // backgroundCommand is an operation on its own handle.
@@ -89,6 +91,15 @@ func TestShortFaultEndsNoOtherFault(t *testing.T) {
 	require.ErrorIs(t, pause.interrupt(), context.Canceled)
 	require.ErrorIs(t, kill.interrupt(), context.Canceled)
 	requireNames(t, findNames(t, network, isRunning), nil, "n0", "n1", "n2")
+}
+
+func TestTimedKillStartsANodeThatHadCrashed(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	require.NoError(t, syscall.Kill(getStatuses(t, network)[1].PID, syscall.SIGKILL))
+	clocktest.WaitUntil(t, hosttest.WaitTimeout, "n1 has exited", func() bool { return getStatuses(t, network)[1].PID == 0 })
+	applyShortFault(t, network, host.Kill, "n1")
+	requireNames(t, findNames(t, network, isRunning), nil, "n0", "n1")
 }
 
 func TestFaultFailsIfAnotherCommandEndsIt(t *testing.T) {

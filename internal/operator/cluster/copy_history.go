@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,17 @@ var (
 
 // FindIntactHeightTask is the fallback of readIntactHead.
 var FindIntactHeightTask = newGapTask("find-intact-height", (*history.History).FindIntactHeight)
+
+// findHighestBlock returns the highest block that a stopped node holds within heights, or the zero StoredHead. It first
+// adds those of the node's log to its history, from which the copy reads. If that fails for some, the others still count.
+func findHighestBlock(ctx context.Context, target host.Host, name string, heights interval.Range) (observe.StoredHead, error) {
+	_, replayErr := host.ReplayLogTask.Call(ctx, target, host.ReplayLogRequest{Name: name, Heights: heights})
+	head, err := readIntactHead(ctx, target, name, heights.Last)
+	if err != nil || head.Height < heights.First {
+		return observe.StoredHead{}, cmp.Or(err, replayErr)
+	}
+	return head, nil
+}
 
 // readIntactHead is ReadHistoryHeadTask. If that fails, it opens the stopped node's store, which salvages the blocks beside damaged ones.
 func readIntactHead(ctx context.Context, target host.Host, name string, maxHeight uint64) (observe.StoredHead, error) {
@@ -107,13 +119,14 @@ func canFillGap(ctx context.Context, network *apply.Executor, source observe.Nod
 	archiveHost, archiveErr := network.ConnectHost(archive.Host)
 	firstHeight := uint64(1)
 	return sourceErr == nil && archiveErr == nil && slices.ContainsFunc(archive.ListHeldHeights(), func(held client.HeightRange) bool {
+		gap := interval.Range{First: firstHeight, Last: held.First - 1}
 		isMissing := slices.ContainsFunc(missing, func(heights client.HeightRange) bool {
-			return firstHeight <= heights.First && heights.Last < held.First
+			return gap.Contains(heights.First) && gap.Contains(heights.Last)
 		})
 		if firstHeight = held.Last + 1; !isMissing {
 			return false
 		}
-		head, headErr := readIntactHead(ctx, sourceHost, source.Name, held.First-1)
+		head, headErr := findHighestBlock(ctx, sourceHost, source.Name, gap)
 		child, childErr := observe.ReadHeaderTask.Call(ctx, archiveHost, observe.HeaderRequest{Name: archive.Name, Height: held.First})
 		return headErr == nil && childErr == nil && head.ID == child.Parent
 	})

@@ -193,7 +193,7 @@ func waitForRunningLeavers(ctx context.Context, network *apply.Executor, names [
 		}
 		return observed
 	}
-	restartable := map[string]inventory.NodeStatus{}
+	restartable, decided := map[string]inventory.NodeStatus{}, decidedTransfers{network, map[string]bool{}}
 	err := network.WaitForEach(ctx, "leave the roster", names, func(status inventory.NodeStatus) bool {
 		latest[status.Name] = status
 		if restarter.shouldRestart(status, observeNetwork) {
@@ -203,7 +203,9 @@ func waitForRunningLeavers(ctx context.Context, network *apply.Executor, names [
 		if len(restartable) > 0 || status.State == inventory.Drained || plan.HasFailed(status) {
 			return true
 		}
-		shouldRetire := leavers.ShouldRetire(status, time.Now(), observeNetwork)
+		shouldRetire := leavers.ShouldRetire(status, time.Now(), observeNetwork, func() bool {
+			return decided.arePendingDecided(ctx, observeNetwork(), status.Detail)
+		})
 		if leavers.IsBehind(status.Name) && status.Detail.PendingTransfers > 0 && !isReported[status.Name] {
 			isReported[status.Name] = true
 			network.ReportProgress("%s is outside the roster and has %d pending transfers. It stops once its link or disk has kept it behind for %s, and its clients must resend them",

@@ -44,6 +44,8 @@ func waitForCopies(ctx context.Context, network *apply.Executor, leavers []strin
 		})
 		if _, err := promoteSuccessors(ctx, network, observed.Inventory, statuses); err != nil {
 			return nil, err
+		} else if err := repeatPromotions(ctx, network, observed.Inventory); err != nil {
+			return nil, err
 		}
 		_, err := network.TryReserve(ctx, observed, reservation.Delete, func(current inventory.Inventory) ([]string, error) {
 			if err := plan.CheckHandOver(current, leavers); err != nil || isReserved && !isDecisionStale {

@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // listDrainedHolders returns the disks of the drained nodes that hold a block which no other node has,
@@ -70,7 +71,7 @@ func newNodeCopy(node inventory.Node) observe.NodeCopy {
 	return observe.NodeCopy{NodeStatus: status, Address: node.Host}
 }
 
-// findHeldGapEnd returns the greatest last height of a range of missing in which the history of node has a block, or 0.
+// findHeldGapEnd returns the greatest last height of a range of missing in which the disk of node has a block, or 0.
 func findHeldGapEnd(ctx context.Context, network *apply.Executor, node inventory.Node, missing inventory.Heights) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout)
 	defer cancel()
@@ -79,9 +80,9 @@ func findHeldGapEnd(ctx context.Context, network *apply.Executor, node inventory
 		return 0, err
 	}
 	for _, heights := range slices.Backward(missing) {
-		if head, err := readIntactHead(ctx, target, node.Name, heights.Last); err != nil {
+		if head, err := findHighestBlock(ctx, target, node.Name, interval.Range(heights)); err != nil {
 			return 0, err
-		} else if head.Height >= heights.First {
+		} else if head.Height > 0 {
 			return heights.Last, nil
 		}
 	}

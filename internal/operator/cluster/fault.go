@@ -200,7 +200,7 @@ func beginTimedFault(ctx context.Context, network *apply.Executor, request host.
 					inheritPermanentFault(table, self, status.Name, reservation.Pause, status.Paused)
 				}
 				if kind == reservation.Kill && status.Health == inventory.HealthStopped {
-					inheritPermanentFault(table, self, status.Name, reservation.Kill, true)
+					inheritPermanentFault(table, self, status.Name, reservation.Kill, !hasCrashed(status))
 				}
 			}
 			return nil
@@ -211,6 +211,11 @@ func beginTimedFault(ctx context.Context, network *apply.Executor, request host.
 		return err
 	})
 	return affected, err
+}
+
+// hasCrashed reports whether a stopped node should run, so that no command's fault has stopped it.
+func hasCrashed(status inventory.NodeStatus) bool {
+	return status.StopCause == inventory.ProcessGone || status.StopCause == inventory.ExitedWithError || status.StopCause == inventory.StartFailed
 }
 
 // inheritPermanentFault marks the named node for self if it has a fault of kind without a duration: another
@@ -266,9 +271,4 @@ func waitForStarts(ctx context.Context, network *apply.Executor, action host.Act
 	return network.WaitForEach(ctx, "start", names, func(status inventory.NodeStatus) bool {
 		return status.Detail != nil || status.Paused || status.State == inventory.Drained || status.PID == 0 && status.ReservedBy != ""
 	})
-}
-
-// Stop stops the selected nodes gracefully, and returns their names.
-func Stop(ctx context.Context, network *apply.Executor, selector plan.Selector) ([]string, error) {
-	return Fault(ctx, network, FaultOptions{Action: host.Stop, Selector: selector})
 }

@@ -126,8 +126,8 @@ func fetchAnchor(ctx context.Context, network *apply.Executor, source observe.No
 	if err := errors.Join(sourceErr, archiveErr); err != nil {
 		return anchor{}, err
 	}
-	head, err := readIntactHead(ctx, sourceHost, source.Name, heights.Last)
-	if err != nil || head.Height < heights.First {
+	head, err := findHighestBlock(ctx, sourceHost, source.Name, heights)
+	if err != nil || head.Height == 0 {
 		return anchor{}, err
 	}
 	// source has the lists of the lower spans, which were complete when it stopped.

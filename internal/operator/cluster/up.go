@@ -205,12 +205,22 @@ func (s *nodeStarter) startNodes(ctx context.Context, statuses []inventory.NodeS
 	if stopped := steps.ListNames(host.Start); len(stopped) > 0 {
 		s.network.ReportProgress("starting %s", inventory.FormatNodeCount(len(stopped)))
 	}
-	succeeded, err := s.network.ApplySteps(ctx, steps, host.ActionRequest{Release: s.release})
+	succeeded, err := s.network.ApplySteps(ctx, steps, host.ActionRequest{Release: s.release, BootstrapAddresses: s.listBootstrapAddresses(statuses)})
 	if err != nil {
 		s.network.ReportProgress("%v", err)
 	}
 	s.history = history.RecordSuccesses(succeeded)
 	return !steps.IsEmpty()
+}
+
+// listBootstrapAddresses leaves out the nodes that another directory has drained, since a copied node waits for each of its addresses.
+func (s *nodeStarter) listBootstrapAddresses(statuses []inventory.NodeStatus) []string {
+	stored, err := s.network.ReadState()
+	if err != nil {
+		return nil // The start reports it.
+	}
+	isDrained := collections.BuildSet(inventory.ListNames(collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.State == inventory.Drained })))
+	return apply.ListActiveAddresses(collections.Filter(stored.ListNodes(), func(node inventory.Node) bool { return !isDrained[node.Name] }))
 }
 
 func (s *nodeStarter) restartIsolatedNodes(ctx context.Context, statuses []inventory.NodeStatus) {

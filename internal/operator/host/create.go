@@ -123,8 +123,10 @@ func (l *Local) formatNewDisk(created *record, spec NodeSpec, genesisHash chain.
 
 // checkHistoryIsEmpty fails if dataDirectory, which belongs to no record, may hold a block.
 func checkHistoryIsEmpty(dataDirectory string) error {
-	ranges, err := history.ListStoredRanges(dataDirectory)
-	if err == nil && len(ranges) > 0 {
+	ranges, historyErr := history.ListStoredRanges(dataDirectory)
+	logged, logErr := store.ListLoggedRanges(dataDirectory)
+	err := errors.Join(historyErr, logErr)
+	if err == nil && len(ranges)+len(logged) > 0 {
 		return fmt.Errorf("%s holds blocks, but its node has no %s: move it away", dataDirectory, recordFileName)
 	}
 	return err

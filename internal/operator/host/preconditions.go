@@ -12,8 +12,10 @@ import (
 
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 // Preconditions are what an unforced command has based an action on. The host checks them under the
@@ -83,21 +85,22 @@ func (r *record) checkAnnouncement(id uint64) error {
 	return fmt.Errorf("the command's checks are over %s old, and another operator may have changed the network since: run it again", maxAnnouncementAge)
 }
 
-// checkHistoryIsCopied returns an error unless copies is nil or covers the history on the node's disk.
+// checkHistoryIsCopied returns an error unless copies is nil or covers the blocks in the node's history and log.
 func (l *Local) checkHistoryIsCopied(current *record, copies *inventory.Copies) error {
 	if copies == nil {
 		return nil
 	}
 	ranges, err := history.ListStoredRanges(current.DataDirectory)
+	logged, logErr := store.ListLoggedRanges(current.DataDirectory)
 	// A drained node is never migrated. Its blocks then show that the history's disk is mounted.
 	if found := l.inspectLabels(current); !found.awaitsMigration || len(ranges) == 0 && current.wasStarted() {
 		err = cmp.Or(found.Err(), err)
 	}
-	if err != nil {
+	if err := cmp.Or(err, logErr); err != nil {
 		return fmt.Errorf("%w: the history of %s cannot be read: %w", inventory.ErrHistory, current.Name, err)
 	}
 	if lineage.ReadVerdict(current.DataDirectory) != nil {
 		return fmt.Errorf("%w: %s has diverged, and other nodes have other blocks at its heights", inventory.ErrFork, current.Name)
 	}
-	return copies.CheckCovers(current.Name, current.Archive, inventory.FromIntervals(ranges))
+	return copies.CheckCovers(current.Name, current.Archive, inventory.FromIntervals(interval.Merge(ranges, logged)))
 }

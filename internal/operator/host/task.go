@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // Task is a typed call that another package adds to Host, such as sending a share of the load. An
@@ -49,10 +51,19 @@ func callEncoded[Response any](taskName string, request any, call func(json.RawM
 	if err != nil {
 		return response, err
 	}
-	if err := json.Unmarshal(encodedResponse, &response); err != nil {
+	if err := decodeResponse(encodedResponse, &response); err != nil {
 		return response, fmt.Errorf("decode response of task %s: %w", taskName, err)
 	}
 	return response, nil
+}
+
+// decodeResponse is json.Unmarshal. It takes a []byte, such as the blocks of a backup, through the faster
+// decoder, whose rules differ only for other types.
+func decodeResponse(encoded json.RawMessage, response any) error {
+	if _, isBytes := response.(*[]byte); isBytes {
+		return jsonv2.Unmarshal(encoded, response)
+	}
+	return json.Unmarshal(encoded, response)
 }
 
 // GetName returns Name.

@@ -83,11 +83,21 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, lease.Release()) }()
-	if payment.IsAccountChange() { // The lease has settled the nonce of an interrupted command.
-		if receipt, err := c.findEarlierChange(ctx, payment); receipt != nil || err != nil {
-			return receipt, err
+	if !payment.IsAccountChange() {
+		return c.sendWithUnusedNonce(ctx, lease, payment)
+	} else if receipt, err = c.findEarlierChange(ctx, payment); receipt != nil || err != nil {
+		return receipt, err
+	}
+	receipt, err = c.sendWithUnusedNonce(ctx, lease, payment)
+	if err == nil && receipt.Reason == client.ReasonKeyReused { // The change of an interrupted or concurrent command may have come first.
+		if earlier, err := c.findEarlierChange(ctx, payment); earlier != nil || err != nil {
+			return earlier, err
 		}
 	}
+	return receipt, err
+}
+
+func (c *Client) sendWithUnusedNonce(ctx context.Context, lease *Lease, payment chain.Payment) (_ *Receipt, err error) {
 	payment.Reference = cmp.Or(payment.Reference, DrawReference())
 	for range maxNonceAttempts {
 		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {

@@ -243,8 +243,8 @@ func mergeHostReport(s *inventory.NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
 	s.LinkFaults, s.DeletionAnnounced, s.WasStarted = report.LinkFaults, report.DeletionAnnounced, report.WasStarted
 	s.ReleaseStartedAtUnixMs, s.StopCause = report.ReleaseStartedAtUnixMs, report.StopCause
-	// An operator with another directory may have promoted or drained the node.
-	if s.Archive = s.Archive || report.Archive; report.Draining && s.State == inventory.Active {
+	// An operator with another directory may have promoted or drained the node, and a restore of its host may have undone a promotion.
+	if s.Archive = report.Archive || s.Archive && (report.Detail == nil || report.Detail.Archive); report.Draining && s.State == inventory.Active {
 		s.State = inventory.Draining
 	}
 	s.APIURL, s.PeerAddress = cmp.Or(report.APIURL, s.APIURL), cmp.Or(report.PeerAddress, s.PeerAddress)
@@ -303,7 +303,7 @@ func (o *Observer) queryHosts(ctx context.Context, group HostGroup, namesByHost 
 func (o *Observer) recordAddresses(ctx context.Context, entries []spec.NodeEntry, statuses []inventory.NodeStatus) error {
 	changed := map[string]inventory.Node{}
 	for index, entry := range entries {
-		if reported := statuses[index].Node; entry.IsPresent() && (reported.APIURL != entry.APIURL || reported.PeerAddress != entry.PeerAddress || reported.Instance != entry.Instance || reported.Archive != entry.Archive) {
+		if reported := statuses[index].Node; entry.IsPresent() && (reported.APIURL != entry.APIURL || reported.PeerAddress != entry.PeerAddress || reported.Instance != entry.Instance || reported.Archive && !entry.Archive) {
 			changed[entry.Name] = reported
 		}
 	}

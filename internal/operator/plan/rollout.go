@@ -53,7 +53,7 @@ type RestartOptions struct {
 	HistoryStores history.StoreConfig
 	// Verify, if set, replaces the network's mode of signature checks.
 	Verify chain.Verification
-	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network.
+	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network, or half of that under a high load.
 	BatchSize int
 	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
 	Force bool
@@ -78,7 +78,8 @@ type Rollout struct {
 	Stragglers []string
 }
 
-// GetDownLimit returns how many of the rollout's nodes may be down at once.
+// GetDownLimit returns how many of the rollout's nodes may be down at once. Above the signature budget the default is
+// halved, since each start then saturates its machine, and the relay's trees move. See journal/rolling-restarts.md.
 func (r *Rollout) GetDownLimit(current inventory.Inventory) int {
 	if r.BatchSize > 0 {
 		return r.BatchSize
@@ -87,7 +88,12 @@ func (r *Rollout) GetDownLimit(current inventory.Inventory) int {
 	otherCount := len(collections.Filter(present, func(status inventory.NodeStatus) bool {
 		return !isStraggler[status.Name] && (!status.IsCastingVotes() || status.Reserved != "")
 	}))
-	return max(1, int(defaultDownShare*float64(len(present)))-otherCount, int(minBatchShare*float64(len(present))))
+	limit := max(1, int(defaultDownShare*float64(len(present)))-otherCount, int(minBatchShare*float64(len(present))))
+	loaded := collections.Filter(present, func(status inventory.NodeStatus) bool { return status.Detail != nil && status.Detail.ReliesOnVerdicts })
+	if 2*len(loaded) > len(present) {
+		return max(limit/2, min(limit, minOverlappingBatchSize))
+	}
+	return limit
 }
 
 // AllowsOverlap reports whether a batch may begin while earlier nodes still start, within downLimit. The slowest of many
@@ -195,12 +201,35 @@ func (r *Rollout) isArchiveOutOfService(status inventory.NodeStatus) bool {
 // the CPU that its machine's other validators leave. Hosts with more nodes go first, so that the last batch is spread too.
 func (r *Rollout) spreadOverHosts(current inventory.Inventory, nodes []inventory.NodeStatus) []inventory.NodeStatus {
 	isStraggler, countsByHost, turns := collections.BuildSet(r.Stragglers), map[string]int{}, map[string]int{}
+	nodes = rotateWithinHosts(current, nodes)
 	for _, status := range slices.Concat(current.Filter(func(status inventory.NodeStatus) bool { return isStraggler[status.Name] && !status.IsCastingVotes() }), nodes) {
 		turns[status.Name] = countsByHost[status.Host]
 		countsByHost[status.Host]++
 	}
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b inventory.NodeStatus) int {
 		return cmp.Or(turns[a.Name]-turns[b.Name], countsByHost[b.Host]-countsByHost[a.Host])
+	})
+}
+
+// rotateWithinHosts orders nodes so that consecutive hosts of a site begin with different ones of their nodes. Blocks enter a
+// machine through its first validator, so a batch of first ones would break most links of the relay's trees at once.
+func rotateWithinHosts(current inventory.Inventory, nodes []inventory.NodeStatus) []inventory.NodeStatus {
+	namesByHost, hostIndexes, hostCountsBySite := map[string][]string{}, map[string]int{}, map[string]int{}
+	for _, status := range current.Filter(inventory.NodeStatus.IsPresent) {
+		if namesByHost[status.Host] == nil {
+			hostIndexes[status.Host] = hostCountsBySite[status.Site]
+			hostCountsBySite[status.Site]++
+		}
+		namesByHost[status.Host] = append(namesByHost[status.Host], status.Name)
+	}
+	positions := map[string]int{}
+	for host, names := range namesByHost {
+		for index, name := range names {
+			positions[name] = (index + hostIndexes[host]) % len(names)
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b inventory.NodeStatus) int {
+		return cmp.Or(positions[a.Name]-positions[b.Name], hostIndexes[a.Host]-hostIndexes[b.Host])
 	})
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -46,6 +47,21 @@ func TestBatchesTakeOneNodeOfAHostAndOneArchiveNodeLate(t *testing.T) {
 	require.Equal(t, []int{0, 0, 0, 1, 1, 1, 0}, archiveCounts)
 }
 
+func TestEachBatchHasAboutAQuarterOfItsHostsFirstNodes(t *testing.T) {
+	current, rollout := buildDenseNetwork(600)
+	firstNames := map[string]string{}
+	for _, status := range slices.Backward(current.Nodes) {
+		firstNames[status.Host] = status.Name
+	}
+	isFirst := collections.BuildSet(slices.Collect(maps.Values(firstNames)))
+	for len(rollout.IsDone) < len(current.Nodes) {
+		names, err := rollout.ChooseBatch(current)
+		require.NoError(t, err)
+		require.InDelta(t, len(names)/4, len(collections.Filter(names, func(name string) bool { return isFirst[name] })), 4)
+		maps.Copy(rollout.IsDone, collections.BuildSet(names))
+	}
+}
+
 func TestDefaultBatchShrinksByTheNodesThatAreDown(t *testing.T) {
 	for downCount, expected := range map[int]int{0: 30, 4: 26, 10: 20, 16: 20} {
 		current, rollout := buildDenseNetwork(200)
@@ -56,6 +72,18 @@ func TestDefaultBatchShrinksByTheNodesThatAreDown(t *testing.T) {
 		names, err := rollout.ChooseBatch(current)
 		require.NoError(t, err)
 		require.Len(t, names, expected, "%d nodes down", downCount)
+	}
+}
+
+func TestDefaultBatchIsHalvedAboveTheSignatureBudget(t *testing.T) {
+	for nodeCount, expected := range map[int]int{24: 3, 100: 10, 600: 45} {
+		current, rollout := buildDenseNetwork(nodeCount)
+		for _, status := range current.Nodes {
+			status.Detail.ReliesOnVerdicts = true
+		}
+		require.Equal(t, expected, rollout.GetDownLimit(current), "%d nodes", nodeCount)
+		rollout.BatchSize = 20
+		require.Equal(t, 20, rollout.GetDownLimit(current))
 	}
 }
 

@@ -29,7 +29,8 @@ type LeaverTracker map[string]leaverProgress
 
 // ShouldRetire records status, and reports whether the node has left the roster and does not follow the chain.
 // One that is at the head of a stalled chain must keep running, because the chain may need it as its spare.
-func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, observeNetwork func() inventory.Inventory) bool {
+// arePendingDecided reports whether the network has decided all of its pending transfers, which then need no timeout.
+func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, observeNetwork func() inventory.Inventory, arePendingDecided func() bool) bool {
 	progress, isKnown := l[status.Name]
 	if !isKnown || status.Detail == nil || status.AcceptedHeight != progress.height {
 		l[status.Name] = leaverProgress{height: status.AcceptedHeight, advancedAt: now}
@@ -49,7 +50,7 @@ func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, 
 	}
 	l[status.Name] = progress
 	return isOutside && now.Sub(progress.outsideSince) >= leaverCatchUpTimeout &&
-		(status.Detail.PendingTransfers == 0 || now.Sub(progress.behindSince) >= LeaverPendingTimeout)
+		(status.Detail.PendingTransfers == 0 || now.Sub(progress.behindSince) >= LeaverPendingTimeout || arePendingDecided())
 }
 
 // IsBehind reports whether ShouldRetire has found that the named node has left the roster and does not follow the chain.

@@ -32,7 +32,7 @@ func TestLeaverIsRetiredOnlyIfTheChainAdvancesWithoutIt(t *testing.T) {
 	} {
 		leaver, observed := buildStatus("n2", step.leaverHeight), inventory.Inventory{IsMember: map[string]bool{"n0": true, "n1": true}}
 		observed.Nodes = []inventory.NodeStatus{buildStatus("n0", step.headHeight), leaver}
-		isRetired := tracker.ShouldRetire(leaver, startedAt.Add(step.elapsed), func() inventory.Inventory { return observed })
+		isRetired := tracker.ShouldRetire(leaver, startedAt.Add(step.elapsed), func() inventory.Inventory { return observed }, func() bool { return false })
 		require.Equal(t, step.expected, isRetired, "%+v", step)
 	}
 }
@@ -52,8 +52,22 @@ func TestLeaverWithPendingTransfersIsRetiredAtTheirTimeout(t *testing.T) {
 		tracker, startedAt := LeaverTracker{}, time.Now()
 		const timeout = stuckLeaverTimeout + LeaverPendingTimeout
 		for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, timeout - time.Millisecond, timeout} {
-			require.Equal(t, elapsed == timeout, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }), "%s after %s", name, elapsed)
+			require.Equal(t, elapsed == timeout, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }, func() bool { return false }), "%s after %s", name, elapsed)
 		}
+	}
+}
+
+func TestLeaverWhosePendingTransfersAreDecidedNeedsNoTimeout(t *testing.T) {
+	t.Parallel()
+	var leaver, peer inventory.NodeStatus
+	leaver.Name, leaver.AcceptedHeight, leaver.Detail = "n3", 22, &client.Status{PendingTransfers: 11}
+	peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{}
+	observed := inventory.Inventory{IsMember: map[string]bool{"n0": true}}
+	observed.Nodes = []inventory.NodeStatus{peer, leaver}
+	tracker, startedAt := LeaverTracker{}, time.Now()
+	const retiredAt = stuckLeaverTimeout + leaverCatchUpTimeout
+	for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, retiredAt - time.Millisecond, retiredAt} {
+		require.Equal(t, elapsed == retiredAt, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }, func() bool { return true }), "after %s", elapsed)
 	}
 }
 
@@ -67,6 +81,6 @@ func TestWaitForEvictionCountsTowardsThePendingTimeout(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, stuckLeaverTimeout, evictedAt - time.Second, evictedAt, evictedAt + leaverCatchUpTimeout} {
 		observed := inventory.Inventory{IsMember: map[string]bool{"n0": true, "n4": elapsed < evictedAt}}
 		observed.Nodes = []inventory.NodeStatus{peer, leaver}
-		require.Equal(t, elapsed > evictedAt, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }), "after %s", elapsed)
+		require.Equal(t, elapsed > evictedAt, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }, func() bool { return false }), "after %s", elapsed)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // CheckAccounts checks that each transfer has a key to verify it: its own, or its sender's in the genesis. The result
-// does not depend on any block. Execute checks that the key is in force, and that the receiver exists.
+// does not depend on any block. Execute checks that the key is in force, and that the receiver exists and has the opening key that the transfer names.
 func (s *State) CheckAccounts(transfers []chain.Transfer) error {
 	for i := range transfers {
 		if transfer := &transfers[i]; int(transfer.From) >= s.genesis.AccountCount && transfer.SenderKey.IsZero() {
@@ -35,8 +35,10 @@ func (r *Result) checkTransfers(transfers []chain.Transfer, height uint64) (hasA
 			hasAccountChanges = hasAccountChanges || transfer.IsAccountChange()
 		} else if account := max(transfer.From, transfer.GetReceiver(0)); int(account) >= r.keys.CountAccounts() {
 			return false, fmt.Errorf("transfer %d names account %d, but there are %d accounts", i, account, r.keys.CountAccounts())
-		} else {
+		} else if _, authority := r.keys.FindKey(transfer.From, transfer.SenderKey, height); authority != keytable.Authorized {
 			return false, fmt.Errorf("transfer %d of block %d has a key of account %d that is not in force", i, height, transfer.From)
+		} else {
+			return false, fmt.Errorf("transfer %d of block %d has the receiver key %q, which is not the opening key of account %d", i, height, transfer.PublicKey, transfer.To)
 		}
 	}
 	return hasAccountChanges, nil

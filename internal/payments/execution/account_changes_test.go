@@ -48,6 +48,11 @@ func buildPayment(from, to uint32, nonce uint64, senderKey int) chain.Transfer {
 	return chain.Transfer{Payment: chain.Payment{From: from, To: to, Nonce: nonce}, SenderKey: getTestKey(senderKey)}
 }
 
+func addReceiverKey(transfer chain.Transfer, key int) chain.Transfer {
+	transfer.PublicKey = getTestKey(key)
+	return transfer
+}
+
 // acceptTransfers builds a block, and applies its decoded encoding.
 func acceptTransfers(t testing.TB, s *State, transfers ...chain.Transfer) chain.ExecutedBlock {
 	built, _ := s.Build(nil, chain.Header{}, nil, transfers)
@@ -72,22 +77,22 @@ func requireHoldable(t *testing.T, s *State, parent *Result, transfer chain.Tran
 	require.Equal(t, isValid, s.GetTransferState(parent, &transfer) != ledger.NonceBarred)
 	if !isValid {
 		_, err := s.Execute(parent, chain.NewBlock(block.Header, nil, []chain.Transfer{transfer}))
-		require.Regexp(t, "is not in force|but there are", err, "block %d with %+v", block.Height, transfer)
+		require.Regexp(t, "is not in force|but there are|is not the opening key", err, "block %d with %+v", block.Height, transfer)
 	}
 }
 
 func TestExactlyOneKeyIsInForceAtEachHeight(t *testing.T) {
 	for _, commits := range []bool{true, false} {
 		s := newAccountState(t, 0)
-		requireHoldable(t, s, nil, buildPayment(0, firstOpened, 9, 0), false)
-		_, parent := s.Build(nil, chain.Header{}, nil, []chain.Transfer{buildOpening(0, 1, 1), buildPayment(0, firstOpened, 1, 0), buildReplacement(1, 0, 0, 2)})
+		requireHoldable(t, s, nil, addReceiverKey(buildPayment(0, firstOpened, 9, 0), 1), false)
+		_, parent := s.Build(nil, chain.Header{}, nil, []chain.Transfer{buildOpening(0, 1, 1), addReceiverKey(buildPayment(0, firstOpened, 1, 0), 1), buildReplacement(1, 0, 0, 2)})
 		require.Len(t, parent.Transfers, 2, "the block that opens an account cannot pay it again")
 		for range 2 * testDepth {
 			if commits {
 				s.Commit(parent)
 			}
 			hasBegun := parent.Height+1 >= 1+testDepth
-			requireHoldable(t, s, parent, buildPayment(0, firstOpened, 9, 0), true)
+			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, firstOpened, 9, 0), 1), true)
 			requireHoldable(t, s, parent, buildPayment(firstOpened, 0, 200, 1), hasBegun)
 			requireHoldable(t, s, parent, buildPayment(1, 0, 9, 0), !hasBegun)
 			requireHoldable(t, s, parent, buildPayment(1, 0, 9, 2), hasBegun)
@@ -96,6 +101,43 @@ func TestExactlyOneKeyIsInForceAtEachHeight(t *testing.T) {
 			}
 			_, parent = s.Build(parent, chain.Header{}, nil, nil)
 		}
+	}
+}
+
+// Two branches give one index to the keys 1 and 2. On the second, the owner then replaces key 2 by key 1.
+func TestTransferPaysOnlyTheAccountThatWasOpenedWithItsKey(t *testing.T) {
+	s := newAccountState(t, 0)
+	requireOpeningKey := func(parent *Result, openingKey int) {
+		for key := range 3 {
+			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, firstOpened, 9, 0), key), key == openingKey)
+			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, 1, 9, 0), key), key == 0)
+		}
+	}
+	for key := 1; key <= 2; key++ {
+		_, branch := s.Build(nil, chain.Header{}, nil, []chain.Transfer{buildOpening(0, 0, key)})
+		requireOpeningKey(branch, key)
+	}
+	acceptTransfers(t, s, buildOpening(0, 0, 2))
+	passBlocks(t, s, testDepth)
+	require.Equal(t, []chain.Outcome{chain.Accepted}, acceptTransfers(t, s, buildReplacement(firstOpened, 0, 2, 1)).Outcomes)
+	passBlocks(t, s, testDepth)
+	requireOpeningKey(nil, 2)
+	requireHoldable(t, s, nil, buildPayment(firstOpened, firstOpened, 1, 1), true)
+}
+
+func TestKeyOpensOneAccount(t *testing.T) {
+	s := newAccountState(t, 0)
+	_, parent := s.Build(nil, chain.Header{}, nil, []chain.Transfer{buildOpening(0, 101, 1), buildOpening(1, 0, 1), buildOpening(2, 0, 1)})
+	require.Equal(t, []chain.Outcome{chain.InsufficientFunds, chain.Accepted, chain.KeyReused}, parent.Outcomes)
+	repeated, expected := []chain.Transfer{buildOpening(3, 0, 2), buildOpening(0, 0, 1)}, []chain.Outcome{chain.Accepted, chain.KeyReused}
+	repeated[1].From = 1
+	_, child := s.Build(parent, chain.Header{}, nil, repeated)
+	require.Equal(t, expected, child.Outcomes, "after an undecided block")
+	s.Commit(parent)
+	restored, err := DecodeState(s.genesis, s.Encode())
+	require.NoError(t, err)
+	for _, state := range []*State{s.Clone(), restored, s} {
+		require.Equal(t, expected, acceptTransfers(t, state, repeated...).Outcomes)
 	}
 }
 
@@ -226,7 +268,8 @@ func BenchmarkOpenedAccounts(b *testing.B) {
 	for b.Loop() {
 		transferTime += applyBlock(func() chain.Transfer {
 			sender := firstOpened + random.Uint32N(chain.MaxOpenedAccounts)
-			return buildPayment(sender, firstOpened+random.Uint32N(chain.MaxOpenedAccounts), s.Ledger.GetNextNonce(sender), int(sender)-firstOpened+1)
+			receiver := firstOpened + (sender-firstOpened+1+random.Uint32N(chain.MaxOpenedAccounts-1))%chain.MaxOpenedAccounts
+			return addReceiverKey(buildPayment(sender, receiver, s.Ledger.GetNextNonce(sender), int(sender)-firstOpened+1), int(receiver)-firstOpened+1)
 		})
 	}
 	var memory runtime.MemStats

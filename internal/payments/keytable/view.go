@@ -18,6 +18,7 @@ type layer struct {
 	firstPosition int32
 	records       []record
 	latest        map[uint32]int32
+	openingKeys   keySet
 }
 
 // GetCommitted returns the committed state, which each Commit changes. Blocks execute on a NewChild of it.
@@ -87,30 +88,43 @@ const (
 	Early
 	// Replaced means that neither this block nor any descendant can hold the transfer.
 	Replaced
-	// Unknown means that the view lacks one of the accounts or the key.
+	// Unknown means that the view lacks one of the accounts or the sender's key, or that the transfer does not have the receiver's opening key.
 	Unknown
 )
 
 // CheckTransfer decides for the block at height, which is the view's own block or a child of it.
 func (v *View) CheckTransfer(transfer *chain.Transfer, height uint64) Authority {
-	if len(v.table.replacements) == 0 && v.layer == nil && transfer.SenderKey.IsZero() && int(max(transfer.From, transfer.To)) < v.table.genesis.AccountCount {
+	if len(v.table.replacements) == 0 && v.layer == nil && transfer.SenderKey.IsZero() && transfer.PublicKey.IsZero() &&
+		int(max(transfer.From, transfer.To)) < v.table.genesis.AccountCount {
 		return Authorized
 	}
 	_, authority := v.FindKey(transfer.From, transfer.SenderKey, height)
 	switch {
-	case authority == Unknown || transfer.IsOpening() || int(transfer.To) < v.table.genesis.AccountCount:
-	case int(transfer.To) >= v.CountAccounts():
+	case authority == Unknown || transfer.IsOpening() || transfer.To == transfer.From:
+		return authority
+	case int(transfer.To) < v.table.genesis.AccountCount && transfer.PublicKey.IsZero():
+		return authority
+	case int(transfer.To) < v.table.genesis.AccountCount || int(transfer.To) >= v.CountAccounts() || transfer.PublicKey.IsZero():
 		return Unknown
-	case authority == Authorized && v.totals.lastHeight >= height:
-		opening := v.getRecord(v.findLatest(transfer.To))
-		for !opening.isOpening() {
-			opening = v.getRecord(opening.previous)
-		}
-		if opening.height >= height {
-			return Early
-		}
+	}
+	if opening := v.findOpening(transfer.To); opening.key != transfer.PublicKey.Bytes() {
+		return Unknown
+	} else if authority == Authorized && opening.height >= height {
+		return Early
 	}
 	return authority
+}
+
+// findOpening returns the first record of an opened account of the view.
+func (v *View) findOpening(account uint32) *record {
+	if index := int(account) - v.table.genesis.AccountCount; index < len(v.table.openings) {
+		return &v.table.records[v.table.openings[index]]
+	}
+	stored := v.getRecord(v.findLatest(account))
+	for !stored.isOpening() {
+		stored = v.getRecord(stored.previous)
+	}
+	return stored
 }
 
 // FindKey returns the Key.Number of key among those of account, or -1, and whether it is in force at height.
@@ -131,10 +145,20 @@ func (v *View) FindKey(account uint32, key chain.PublicKey, height uint64) (numb
 	return -1, Unknown
 }
 
+func (v *View) hasOpeningKey(key [chain.PublicKeySize]byte) bool {
+	_, isFound := v.table.openingKeys[key]
+	for current := v.layer; current != nil && !isFound; current = current.parent {
+		_, isFound = current.openingKeys[key]
+	}
+	return isFound
+}
+
 // CheckChange returns chain.Accepted, or the outcome that rejects an account change of the view's block at height.
 func (v *View) CheckChange(change *chain.Payment, height uint64) chain.Outcome {
 	if change.IsOpening() {
-		if v.totals.OpenedCount >= v.table.genesis.Parameters.OpenedAccounts {
+		if v.hasOpeningKey(change.PublicKey.Bytes()) {
+			return chain.KeyReused
+		} else if v.totals.OpenedCount >= v.table.genesis.Parameters.OpenedAccounts {
 			return chain.AccountLimit
 		}
 		return chain.Accepted
@@ -155,13 +179,15 @@ func (v *View) CheckChange(change *chain.Payment, height uint64) chain.Outcome {
 // AddChange records an accepted account change of the view's block at height.
 func (v *View) AddChange(change *chain.Payment, height uint64) {
 	if !v.ownsLayer {
-		v.layer, v.ownsLayer = &layer{parent: v.layer, firstPosition: int32(v.totals.RecordCount), latest: map[uint32]int32{}}, true
+		v.layer, v.ownsLayer = &layer{parent: v.layer, firstPosition: int32(v.totals.RecordCount), latest: map[uint32]int32{}, openingKeys: keySet{}}, true
 	}
 	added := record{
 		key: change.PublicKey.Bytes(), sender: change.From, account: uint32(v.CountAccounts()),
 		amount: change.Amount, nonce: change.Nonce, reference: change.Reference, height: height,
 	}
-	if !change.IsOpening() {
+	if change.IsOpening() {
+		v.layer.openingKeys[added.key] = struct{}{}
+	} else {
 		added.account = change.From
 	}
 	v.linkRecord(&added)

@@ -111,26 +111,38 @@ func (o *Overlay) writeTo(target *Ledger) {
 	}
 	target.registry.mutex.Lock()
 	defer target.registry.mutex.Unlock()
-	target.registry.saveAccounts(o.changes)
 	target.growAccounts(o.accountCount)
-	for i := range o.changes {
-		change := &o.changes[i]
-		if int(change.index) >= len(target.accounts) && change.account == (account{}) {
-			continue // It was loaded for an opening that did not get this index.
-		}
-		stored := &target.accounts[change.index]
-		target.addToSupply(stored.balance, change.balance)
-		stored.balance, target.pageVersions[change.index/pageLength] = change.balance, target.version
-		if change.gapCount != unknownGapCount {
-			target.ranges.useNonces(change, stored.nextNonce)
-		}
-		stored.nextNonce = change.nextNonce
+	for changes := range slices.Chunk(o.changes, changesPerWrite) {
+		target.writeChanges(changes)
 	}
 	for i := range o.words {
 		target.ranges.useWord(&o.words[i])
 	}
 	target.ranges.evictAccounts()
 	target.ranges.totals = o.totals
+}
+
+// changesPerWrite accounts fit in the processor's first cache and its TLB.
+const changesPerWrite = 128
+
+// writeChanges needs l.registry.mutex.
+func (l *Ledger) writeChanges(changes []changedAccount) {
+	var previous [changesPerWrite]account
+	for i := range changes { // In a loop of their own the cache misses overlap.
+		previous[i] = l.getAccount(changes[i].index)
+	}
+	l.registry.saveAccounts(changes)
+	for i := range changes {
+		change := &changes[i]
+		if int(change.index) >= len(l.accounts) && change.account == (account{}) {
+			continue // It was loaded for an opening that did not get this index.
+		}
+		l.addToSupply(previous[i].balance, change.balance)
+		if change.gapCount != unknownGapCount {
+			l.ranges.useNonces(change, previous[i].nextNonce)
+		}
+		l.accounts[change.index], l.pageVersions[change.index/pageLength] = change.account, l.version
+	}
 }
 
 // findChange returns the newest change of the account at index, with a gap count if needsGapCount is set.

@@ -9,15 +9,15 @@ import (
 // hashMultiplier is random, so that clients cannot choose accounts that collide. No result depends on it.
 var hashMultiplier = rand.Uint64() | 1
 
-const slotsPerFilterWord = 32
+const slotsPerFilterWord = 16
 
 // positionTable maps account indexes to positions, by linear probing. It is at most half full.
 // Its zero value is empty.
 type positionTable struct {
 	// slots hold index<<32 | position+1, or 0. Their number is a power of two.
 	slots []uint64
-	// filter has two bits for each slot, and that of each index is set. An ancestor's slots have left the processor's
-	// caches, and most searches there fail, which this decides from a 32nd of the memory.
+	// filter is a Bloom filter in which each index sets three bits of one word. An ancestor's slots have left the processor's
+	// caches, and most searches there fail, which this decides from a 16th of the memory for about 98% of them.
 	filter []uint64
 	count  int
 }
@@ -31,15 +31,16 @@ func (t *positionTable) reset(capacity int) {
 	clear(t.filter)
 }
 
-func (t *positionTable) locateFilterBit(index uint32) (word *uint64, bit uint64) {
-	position := uint64(index) * hashMultiplier >> bits.LeadingZeros64(uint64(2*len(t.slots)-1))
-	return &t.filter[position/64], 1 << (position % 64)
+func (t *positionTable) locateFilterBits(index uint32) (word *uint64, mask uint64) {
+	hash := uint64(index) * hashMultiplier
+	wordIndex, rest := bits.Mul64(hash, uint64(len(t.filter)))
+	return &t.filter[wordIndex], 1<<(rest>>58) | 1<<(rest>>52&63) | 1<<(rest>>46&63)
 }
 
 // mayContain needs a table that is not empty.
 func (t *positionTable) mayContain(index uint32) bool {
-	word, bit := t.locateFilterBit(index)
-	return *word&bit != 0
+	word, mask := t.locateFilterBits(index)
+	return *word&mask == mask
 }
 
 func (t *positionTable) findSlot(index uint32) *uint64 {
@@ -67,8 +68,8 @@ func (t *positionTable) findOrAdd(index uint32) (position uint32) {
 	entry := t.findSlot(index)
 	if *entry == 0 {
 		t.count++
-		word, bit := t.locateFilterBit(index)
-		*entry, *word = uint64(index)<<32|uint64(t.count), *word|bit
+		word, mask := t.locateFilterBits(index)
+		*entry, *word = uint64(index)<<32|uint64(t.count), *word|mask
 	}
 	return uint32(*entry) - 1
 }
@@ -78,8 +79,8 @@ func (t *positionTable) grow() {
 	grown.reset(t.count)
 	for _, entry := range t.slots {
 		if index := uint32(entry >> 32); entry != 0 {
-			word, bit := grown.locateFilterBit(index)
-			*grown.findSlot(index), *word = entry, *word|bit
+			word, mask := grown.locateFilterBits(index)
+			*grown.findSlot(index), *word = entry, *word|mask
 		}
 	}
 	t.slots, t.filter = grown.slots, grown.filter

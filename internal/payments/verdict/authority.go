@@ -87,8 +87,8 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 	hasher.Write(a.Key[:])
 	hasher.Write(a.GenesisHash[:])
 	var buffer [entriesPerWrite * entrySize]byte
-	var assembled [entriesPerWrite]*chain.Transfer
-	var changes []byte
+	var keys [entriesPerWrite]*[32]byte
+	var publicKeys []byte
 	for index, skippedCount, total := 0, 0, len(executed)+len(part.Skipped); index < total; {
 		count := min(total-index, entriesPerWrite)
 		for position := range count {
@@ -99,21 +99,21 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 				transfer = &executed[index-skippedCount]
 			}
 			encodeEntry((*[entrySize]byte)(buffer[position*entrySize:]), transfer)
-			if transfer.IsAccountChange() {
-				changes = transfer.PublicKey.AppendEncoded(binary.BigEndian.AppendUint32(changes, uint32(index)))
+			if !transfer.PublicKey.IsZero() {
+				publicKeys = transfer.PublicKey.AppendEncoded(binary.BigEndian.AppendUint32(publicKeys, uint32(index)))
 			}
-			assembled[position], index = transfer, index+1
-		}
-		for position, transfer := range assembled[:count] {
-			if key := (*[32]byte)(buffer[(position+1)*entrySize-32:]); transfer.SenderKey.IsZero() {
-				*key = *a.PublicKeys.GetPublicKey(transfer.From)
+			if index++; transfer.SenderKey.IsZero() {
+				keys[position] = a.PublicKeys.GetPublicKey(transfer.From)
 			} else {
-				*key = transfer.SenderKey.Bytes()
+				keys[position] = new(transfer.SenderKey.Bytes())
 			}
+		}
+		for position, key := range keys[:count] {
+			*(*[32]byte)(buffer[(position+1)*entrySize-32:]) = *key
 		}
 		hasher.Write(buffer[:count*entrySize])
 	}
-	hasher.Write(binary.BigEndian.AppendUint32(changes, uint32(len(changes)/(4+chain.PublicKeySize))))
+	hasher.Write(binary.BigEndian.AppendUint32(publicKeys, uint32(len(publicKeys)/(4+chain.PublicKeySize))))
 	hasher.Sum(digest[:0])
 	return digest
 }

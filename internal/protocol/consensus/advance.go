@@ -16,8 +16,8 @@ import (
 type Policy interface {
 	// CanVote reports whether the validator votes and locks at height.
 	CanVote(height uint64) bool
-	// GetShortcutTime returns from when counted or adopted evidence may decide contest.
-	GetShortcutTime(contest *Contest) time.Duration
+	// GetShortcutTime returns from when counted or adopted evidence may decide conflictSet.
+	GetShortcutTime(conflictSet *ConflictSet) time.Duration
 }
 
 // Advance attaches blocks, votes, locks and accepts until nothing more follows.
@@ -85,9 +85,9 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 	}
 	quorumSize := c.GetQuorumSize(root.Height + 1)
 	if shortcut := root.decision.GetShortcut(quorumSize); shortcut != 0 {
-		contest, isHeld := c.describeContest(root)
-		if contest.IsCounted = shortcut == snow.Counted; isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&contest)) {
-			c.shortcutAt = policy.GetShortcutTime(&contest)
+		conflictSet, isHeld := c.describeConflictSet(root)
+		if conflictSet.IsCounted = shortcut == snow.Counted; isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&conflictSet)) {
+			c.shortcutAt = policy.GetShortcutTime(&conflictSet)
 			return false
 		}
 		root.decision.WeighEvidence(quorumSize, true)
@@ -189,7 +189,7 @@ func (c *Chain) ImportAccepted(blocks []*chain.Block) error {
 		}
 		c.logAcceptance(node)
 		c.decideBlock(node)
-		c.isDirty, c.changes.HasNewTip = true, true
+		c.isDirty, c.changes.HasNewTip, c.changes.Imported = true, true, append(c.changes.Imported, node)
 	}
 	return nil
 }

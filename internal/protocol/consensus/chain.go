@@ -52,6 +52,8 @@ type Chain struct {
 type Changes struct {
 	// Held are the new blocks, and Rejected those that turned out invalid.
 	Held, Rejected []*Node
+	// Imported are the blocks that ImportAccepted has decided, whether or not they were held before.
+	Imported []*Node
 	// Committed are the blocks that became durably accepted, in order.
 	Committed []*Node
 	// Backed are the votes and locks that became durable.

@@ -19,7 +19,7 @@ import (
 func observeLocks(v *parttest.Validator, node *consensus.Node, count int) {
 	lock := snow.Choice{Child: node.ID}
 	for slot := range roster.Slot(count) {
-		v.Chain.Observe(slot, &message.Branch{FromHeight: node.Height, Parent: node.Block.Parent, Stances: []snow.Stance{{Preferred: node.ID, Lock: lock}}})
+		v.Chain.Observe(slot, &message.Branch{FromHeight: node.Height, Parent: node.Block.Parent, VoteStates: []snow.VoteState{{Preferred: node.ID, Lock: lock}}})
 	}
 	v.Chain.Advance(v)
 }
@@ -80,9 +80,9 @@ func TestOwnedBlockRejectedBeforeItsParentArrivesIsReported(t *testing.T) {
 	v.Chain.HoldBlock(owned, false)
 	v.Chain.ConfirmVerified(owned.ID, false)
 	v.AttachBlock(parent.Block)
-	stances := v.Chain.BuildBranch(2, nil).Stances
-	require.Len(t, stances, 1)
-	require.Equal(t, owned.ID, stances[0].Rejected.Child)
+	voteStates := v.Chain.BuildBranch(2, nil).VoteStates
+	require.Len(t, voteStates, 1)
+	require.Equal(t, owned.ID, voteStates[0].Rejected.Child)
 }
 
 // After a rollback of most validators, their reports could void a valid block that a quorum has locked.
@@ -92,5 +92,5 @@ func TestReleaseThatIsTooOldReportsNoRejection(t *testing.T) {
 	owned := v.BuildBlock(parent, chain.Header{Flags: chain.FlagOwned})
 	v.Chain.GetState().SetRuleTable(ledger.RuleTable{chain.Rules1: {}})
 	require.False(t, v.AttachBlock(owned).IsAttached())
-	require.Empty(t, v.Chain.BuildBranch(2, nil).Stances)
+	require.Empty(t, v.Chain.BuildBranch(2, nil).VoteStates)
 }

@@ -31,12 +31,12 @@ func TestOnlyTheNamedProcessOwnsAChild(t *testing.T) {
 			}
 			child := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Flags: chain.FlagOwned, Proposer: test.proposer, Process: test.process}))
 			v.SyncLog()
-			stance := v.Chain.BuildBranch(2, nil).Stances[0]
+			voteState := v.Chain.BuildBranch(2, nil).VoteStates[0]
 			expectedVote, expectedLock := snow.Choice{Ballot: 1, Child: child.ID}, snow.Choice{}
 			if test.isOwned {
 				expectedVote.Ballot, expectedLock.Child = 0, child.ID
 			}
-			require.Equal(t, []snow.Choice{expectedVote, expectedLock}, []snow.Choice{stance.Vote, stance.Lock}, "%s, restarted: %t", name, isRestarted)
+			require.Equal(t, []snow.Choice{expectedVote, expectedLock}, []snow.Choice{voteState.Vote, voteState.Lock}, "%s, restarted: %t", name, isRestarted)
 		}
 	}
 }

@@ -42,8 +42,8 @@ func restartAndVerify(t *testing.T, build uint64, records []chain.Record, owned 
 }
 
 func isReportedInvalid(v *parttest.Validator, owned *chain.Block) bool {
-	stances := v.Chain.BuildBranch(owned.Height, nil).Stances
-	return len(stances) > 0 && stances[0].Rejected.Child == owned.ID
+	voteStates := v.Chain.BuildBranch(owned.Height, nil).VoteStates
+	return len(voteStates) > 0 && voteStates[0].Rejected.Child == owned.ID
 }
 
 func TestInvalidSignatureIsReportedOnlyOnceThatIsSynced(t *testing.T) {

@@ -46,13 +46,13 @@ type script struct {
 	// processes has the nonces of the "current" and the "previous" engine.
 	processes map[string]uint64
 	// openRounds holds the stamps of the queries that the peers have not answered.
-	openRounds                        []uint64
-	queriedStanceCount, proposalCount int
-	lastAnswer                        message.Answer
-	synced, unsynced                  []chain.Record
-	lastBatch, loggedHeight           uint64
-	isDiskFrozen, printsCopies        bool
-	transcript                        strings.Builder
+	openRounds                           []uint64
+	queriedVoteStateCount, proposalCount int
+	lastAnswer                           message.Answer
+	synced, unsynced                     []chain.Record
+	lastBatch, loggedHeight              uint64
+	isDiskFrozen, printsCopies           bool
+	transcript                           strings.Builder
 }
 
 func newScript(t testing.TB) *script { return newRacingScript(t, 1) }
@@ -143,7 +143,7 @@ func (s *script) readOutput(output *engine.Output) {
 		} else if kind == message.KindQuery && datagram.To == s.peers["p1"].ID {
 			var query message.Query
 			query.Read(&reader)
-			s.openRounds, s.queriedStanceCount = append(s.openRounds, query.Round), s.queriedStanceCount+len(query.Branch.Stances)
+			s.openRounds, s.queriedVoteStateCount = append(s.openRounds, query.Round), s.queriedVoteStateCount+len(query.Branch.VoteStates)
 		}
 	}
 	for _, sent := range output.Messages {
@@ -269,7 +269,7 @@ func (s *script) fetchBlock(id chain.Hash) {
 }
 
 // answerRound waits for a query, unless one is open, and answers all open ones. It does not step the
-// engine afterwards. Peers that input does not name answer with no stance.
+// engine afterwards. Peers that input does not name answer with no vote state.
 func (s *script) answerRound(input string) {
 	for s.step(); len(s.openRounds) == 0; s.step() {
 		s.now += time.Millisecond

@@ -67,6 +67,9 @@ func (e *Engine) BeginDrain(now time.Duration) {
 // the roster. Status.CanExit reports the end.
 func (e *Engine) BeginShutdown(now time.Duration) {
 	e.setTime(now)
+	if e.gates.IsFit() && e.membership.GetMode() != membership.ShuttingDown {
+		e.peers.PublishLastBeat()
+	}
 	e.membership.SetMode(membership.ShuttingDown)
 	e.forwarder.BeginDelegation(shutdownDelegationTimeout)
 }

@@ -22,7 +22,7 @@ func (e *Engine) ReceiveDatagram(now time.Duration, from chain.ValidatorID, payl
 				e.noteSequence(from, e.query.Sequence, payload)
 				e.gates.NoteQuery(from, &e.query)
 			} else {
-				e.query.Branch.Stances = e.query.Branch.Stances[:0]
+				e.query.Branch.VoteStates = e.query.Branch.VoteStates[:0]
 			}
 			e.poller.ReceiveQuery(from, &e.query)
 			e.verifier.AnswerQuery(from)
@@ -117,7 +117,7 @@ func (e *Engine) admitPacket(from chain.ValidatorID, reader *wire.Reader, epoch 
 
 func (e *Engine) receiveAck(from chain.ValidatorID, ack message.Ack) {
 	if sentAt, isOwn := e.step.GetStampTime(ack.Stamp); isOwn {
-		e.peers.NoteAck(from, sentAt, e.peers.IsLocal(from))
+		e.peers.NotePeerAck(from, sentAt)
 		e.fetcher.NoteAck(ack)
 		e.forwarder.NoteAck(ack)
 		e.proposer.NoteAck(ack)

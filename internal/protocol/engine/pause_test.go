@@ -41,14 +41,14 @@ func TestResumedNodeAsksForASyncOnlyIfItStaysStalled(t *testing.T) {
 func TestResumedNodePacesItsFetches(t *testing.T) {
 	const blockCount = 8
 	for pause, expectsPacing := range map[time.Duration]bool{0: false, 5 * time.Second: true} {
-		s, parent, stances := newScript(t), "genesis", []string(nil)
+		s, parent, voteStates := newScript(t), "genesis", []string(nil)
 		for index := range blockCount {
 			name := fmt.Sprint("B", index)
 			s.defineBlock(name, blockSpec{parent: parent})
-			parent, stances = name, append(stances, "accepted="+name)
+			parent, voteStates = name, append(voteStates, "accepted="+name)
 		}
 		s.now += pause
-		s.answerRound("p1 p2: " + strings.Join(stances, " / "))
+		s.answerRound("p1 p2: " + strings.Join(voteStates, " / "))
 		fetchCount := 0
 		for endAt := s.now + time.Second; fetchCount == 0 && s.now < endAt; s.now += time.Millisecond {
 			for _, datagram := range s.engine.Step(s.now).Datagrams {

@@ -29,16 +29,16 @@ import (
 //	flood parent=NAME count=N   deliver that many unnamed children
 //	round [unstepped]     answer the open queries and a new round. Each input line is
 //	                      "PEERS: STANCE / STANCE ..." from the first undecided height
-//	query                 send a query that carries stances, given as for round
+//	query                 send a query that carries vote states, given as for round
 //	answer                print what the engine tells a peer
-//	queries               print the stances that the engine's own queries have carried
+//	queries               print the vote states that the engine's own queries have carried
 //	fetch NAME            ask the engine for a block
-//	wait duration=D       let time pass, while the peers repeat the input's stances
+//	wait duration=D       let time pass, while the peers repeat the input's vote states
 //	disk frozen|working   withhold or confirm syncs
 //	restart [invalid=NAME]   replay the synced log into a new engine, whose release finds NAME invalid
 //	status                print the health and heights
 //
-// A stance is "prefer=X vote=B:X lock=B:X highest=B:X rejected=0:X" or "accepted=X", with any part left out.
+// A vote state is "prefer=X vote=B:X lock=B:X highest=B:X rejected=0:X" or "accepted=X", with any part left out.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := newScript(t)
@@ -79,11 +79,11 @@ func (s *script) runCommand(data *datadriven.TestData) {
 			s.sendPacket(name, message.KindQuery, (&message.Query{Round: 1, Branch: branches[name]}).AppendEncoded)
 		}
 	case "answer":
-		for _, stance := range s.askEngine().Branch.Stances {
-			fmt.Fprintln(&s.transcript, s.formatStance(stance))
+		for _, voteState := range s.askEngine().Branch.VoteStates {
+			fmt.Fprintln(&s.transcript, s.formatVoteState(voteState))
 		}
 	case "queries":
-		fmt.Fprintln(&s.transcript, "stances in queries:", s.queriedStanceCount)
+		fmt.Fprintln(&s.transcript, "vote states in queries:", s.queriedVoteStateCount)
 	case "fetch":
 		s.fetchBlock(s.blocks[data.CmdArgs[0].Key].ID)
 	case "wait":
@@ -120,14 +120,14 @@ func (s *script) parseBlock(data *datadriven.TestData) (spec blockSpec) {
 	return spec
 }
 
-// parseBranches returns the stances of each peer that input names.
+// parseBranches returns the vote states of each peer that input names.
 func (s *script) parseBranches(input string) map[string]message.Branch {
 	branches, root := map[string]message.Branch{}, s.getRootName()
 	for line := range strings.Lines(input) {
-		peerNames, stanceTexts, _ := strings.Cut(line, ":")
+		peerNames, voteStateTexts, _ := strings.Cut(line, ":")
 		branch := message.Branch{FromHeight: s.engine.GetStatus(s.now).DecidedHeight + 1, Parent: s.getID(root)}
-		for text := range strings.SplitSeq(stanceTexts, "/") {
-			branch.Stances = append(branch.Stances, s.parseStance(text, root))
+		for text := range strings.SplitSeq(voteStateTexts, "/") {
+			branch.VoteStates = append(branch.VoteStates, s.parseVoteState(text, root))
 		}
 		for _, name := range strings.Fields(peerNames) {
 			branches[name] = branch
@@ -136,37 +136,37 @@ func (s *script) parseBranches(input string) map[string]message.Branch {
 	return branches
 }
 
-// parseStance takes an undefined name for a child of root that has a transfer.
-func (s *script) parseStance(text, root string) (stance snow.Stance) {
+// parseVoteState takes an undefined name for a child of root that has a transfer.
+func (s *script) parseVoteState(text, root string) (voteState snow.VoteState) {
 	getID := func(name string) chain.Hash {
 		return s.defineBlock(name, blockSpec{parent: root, hasTransfer: true}).ID
 	}
-	choices := map[string]*snow.Choice{"vote": &stance.Vote, "lock": &stance.Lock, "highest": &stance.HighestLock, "rejected": &stance.Rejected}
+	choices := map[string]*snow.Choice{"vote": &voteState.Vote, "lock": &voteState.Lock, "highest": &voteState.HighestLock, "rejected": &voteState.Rejected}
 	for _, field := range strings.Fields(text) {
 		key, value, _ := strings.Cut(field, "=")
 		if choices[key] == nil {
-			stance.Preferred, stance.Accepted = getID(value), key == "accepted"
+			voteState.Preferred, voteState.Accepted = getID(value), key == "accepted"
 			continue
 		}
 		ballotText, name, _ := strings.Cut(value, ":")
 		ballot, err := strconv.Atoi(ballotText)
 		if err != nil {
-			s.t.Fatalf("stance field %q: %v", field, err)
+			s.t.Fatalf("vote state field %q: %v", field, err)
 		}
 		*choices[key] = snow.Choice{Ballot: uint32(ballot), Child: getID(name)}
 	}
-	return stance
+	return voteState
 }
 
-func (s *script) formatStance(stance snow.Stance) string {
-	if stance.Accepted {
-		return "accepted=" + s.names[stance.Preferred]
+func (s *script) formatVoteState(voteState snow.VoteState) string {
+	if voteState.Accepted {
+		return "accepted=" + s.names[voteState.Preferred]
 	}
 	var fields []string
-	if !stance.Preferred.IsZero() {
-		fields = append(fields, "prefer="+s.names[stance.Preferred])
+	if !voteState.Preferred.IsZero() {
+		fields = append(fields, "prefer="+s.names[voteState.Preferred])
 	}
-	for i, choice := range []snow.Choice{stance.Vote, stance.Lock, stance.HighestLock, stance.Rejected} {
+	for i, choice := range []snow.Choice{voteState.Vote, voteState.Lock, voteState.HighestLock, voteState.Rejected} {
 		if choice.IsSet() {
 			fields = append(fields, fmt.Sprintf("%s=%d:%s", []string{"vote", "lock", "highest", "rejected"}[i], choice.Ballot, s.names[choice.Child]))
 		}

@@ -98,7 +98,7 @@ const (
 	maxLag = 1500 * time.Millisecond
 	// A node whose transfers have timed out on maxFailedRoutes in a row, and for minUnackedTime, cannot forward.
 	maxFailedRoutes, minUnackedTime = 3, 300 * time.Millisecond
-	// While a quorum answers, a node that loses over maxLossShare of its queries has a sick link or core.
+	// While a quorum answers, a node that loses over maxLossShare of its queries has a degraded link or core.
 	maxLossShare = 0.5
 	// stallTimeout without a new block is a stall: an idle network makes one every second.
 	stallTimeout = 4 * time.Second
@@ -223,7 +223,7 @@ func (e *Engine) findBottleneck(now time.Duration) string {
 	case flags.Has(chain.FlagFull|chain.FlagBacklog) && e.chain.GetDecisionTime() > proposer.GetTargetDecisionTime(e.step.Parameters):
 		return "consensus: validators decide blocks slowly, for lack of CPU, disk or network"
 	case flags.Has(chain.FlagFull):
-		return fmt.Sprintf("block size: blocks are full, at %d transfers", e.step.Parameters.BlockTransfers)
+		return fmt.Sprintf("block size: blocks are full, at their current limit of at most %d transfers", e.step.Parameters.BlockTransfers)
 	case flags.Has(chain.FlagBacklog):
 		return "backlog: overdue transfers wait for spare capacity"
 	case refusedAt != 0 && now-refusedAt < time.Second:

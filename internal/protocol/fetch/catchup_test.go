@@ -37,7 +37,7 @@ func newStraggler(t *testing.T, blockCount int) *straggler {
 func (s *straggler) reportAccepted(peer chain.ValidatorID, blockCount int) {
 	branch := message.Branch{FromHeight: 1, Parent: s.blocks[0].Parent}
 	for _, block := range s.blocks[:blockCount] {
-		branch.Stances = append(branch.Stances, snow.Stance{Preferred: block.ID, Accepted: true})
+		branch.VoteStates = append(branch.VoteStates, snow.VoteState{Preferred: block.ID, Accepted: true})
 	}
 	s.fetcher.NoteBranch(peer, &branch, true)
 }
@@ -86,7 +86,7 @@ func TestCatchUpIsPacedOnlyJustAfterALongPause(t *testing.T) {
 
 func TestRivalOfAnAcceptedBlockIsNotFetched(t *testing.T) {
 	s := newStraggler(t, 1)
-	s.fetcher.NoteBranch(secondPeer, &message.Branch{FromHeight: 1, Parent: s.blocks[0].Parent, Stances: []snow.Stance{{Preferred: chain.Hash{1}}}}, false)
+	s.fetcher.NoteBranch(secondPeer, &message.Branch{FromHeight: 1, Parent: s.blocks[0].Parent, VoteStates: []snow.VoteState{{Preferred: chain.Hash{1}}}}, false)
 	s.reportAccepted(firstPeer, 1)
 	require.Equal(t, []chain.ValidatorID{firstPeer}, s.listRequests(time.Millisecond))
 }

@@ -18,8 +18,10 @@ const (
 // partialBlock is the chunks of a block that the node lacks.
 type partialBlock struct {
 	message.Assembly
-	height uint64
-	held   message.ChunkSet
+	height   uint64
+	parentID chain.Hash
+	proposer chain.ValidatorID
+	held     message.ChunkSet
 	// source sent the latest chunk, at updatedAt.
 	source               chain.ValidatorID
 	startedAt, updatedAt time.Duration
@@ -49,7 +51,10 @@ func (f *Fetcher) holdChunk(from chain.ValidatorID, chunk *message.Chunk) {
 	}
 	partial := f.findPartial(chunk.BlockID)
 	if partial == nil {
-		partial = &partialBlock{Assembly: message.Assembly{BlockID: chunk.BlockID, Parts: make([][]byte, count)}, height: height, startedAt: f.step.Now}
+		partial = &partialBlock{
+			Assembly: message.Assembly{BlockID: chunk.BlockID, Parts: make([][]byte, count)},
+			height:   height, parentID: chunk.Header.Parent, proposer: chunk.Header.Proposer, startedAt: f.step.Now,
+		}
 		f.partials = append(slices.Delete(f.partials, 0, max(0, len(f.partials)+1-maxPartialBlocks)), partial)
 	}
 	if len(partial.Parts) != count || partial.held.Contains(chunk.Index) {

@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/peers"
 	"rowena.example/snownet/internal/protocol/relay"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
@@ -49,7 +50,7 @@ func (r *chunkReceiver) receiveChunks(from chain.ValidatorID, assignment relay.A
 
 // waitForRequest lets a peer name the block, and returns the node's request and its delay.
 func (r *chunkReceiver) waitForRequest(t *testing.T, peer chain.ValidatorID) (message.FetchRequest, time.Duration) {
-	r.fetcher.NoteBranch(peer, &message.Branch{FromHeight: 1, Parent: r.block.Parent, Stances: []snow.Stance{{Preferred: r.block.ID}}}, true)
+	r.fetcher.NoteBranch(peer, &message.Branch{FromHeight: 1, Parent: r.block.Parent, VoteStates: []snow.VoteState{{Preferred: r.block.ID}}}, true)
 	for delay := time.Duration(0); ; delay, r.Now = delay+time.Millisecond, r.Now+time.Millisecond {
 		require.Less(t, delay, time.Second)
 		r.fetcher.Step()
@@ -71,7 +72,7 @@ func TestChunkIsPassedOnOnceAndBeforeItsBlockIsComplete(t *testing.T) {
 	output := r.receiveChunks(10, coversMachine, 2, 2)
 	require.Equal(t, []chain.ValidatorID{4, 7}, listReceivers(output))
 	require.Empty(t, output.Assemblies)
-	require.True(t, r.fetcher.ExpectsBlock(1))
+	require.True(t, r.fetcher.ExpectsChild(r.Chain.GetRoot()))
 
 	assemblies := r.receiveChunks(13, coversMachine, 3, 0, 1, 0).Assemblies
 	require.Len(t, assemblies, 1)
@@ -157,7 +158,7 @@ func TestLoadedNodeFetchesNothingWhileTheRelayBringsEarlierBlocks(t *testing.T) 
 		r.Peers.SetOwnLoad(load)
 		r.Peers.UpdateLiveness(true)
 		child := chain.Hash{2}
-		r.fetcher.NoteBranch(10, &message.Branch{FromHeight: 1, Parent: r.block.Parent, Stances: []snow.Stance{{Preferred: r.block.ID}, {Preferred: child}}}, true)
+		r.fetcher.NoteBranch(10, &message.Branch{FromHeight: 1, Parent: r.block.Parent, VoteStates: []snow.VoteState{{Preferred: r.block.ID}, {Preferred: child}}}, true)
 		requestsChild := func() bool {
 			r.Now += 20 * time.Millisecond
 			r.fetcher.Step()
@@ -171,5 +172,33 @@ func TestLoadedNodeFetchesNothingWhileTheRelayBringsEarlierBlocks(t *testing.T) 
 		}
 		require.Equal(t, isFetched, isRequested)
 		require.True(t, isFetched || requestsChild(), "the relay has stopped")
+	}
+}
+
+func TestBlockOfAnotherBranchIsNoExpectedChild(t *testing.T) {
+	r := newChunkReceiver(t, 1)
+	root := r.Chain.GetRoot()
+	abandoned := r.AttachBlock(r.BuildBlock(root, chain.Header{Position: 1}))
+	tip := r.AttachBlock(r.BuildBlock(root, chain.Header{Position: 2}))
+	r.block = r.BuildBlock(abandoned, chain.Header{}, r.block.Transfers...)
+	r.receiveChunks(10, relay.Assignment{}, 0)
+	require.True(t, r.fetcher.ExpectsChild(abandoned))
+	require.False(t, r.fetcher.ExpectsChild(tip), "after a chunk")
+
+	r.fetcher.NoteBranch(10, &message.Branch{FromHeight: 1, Parent: root.ID, VoteStates: []snow.VoteState{{Preferred: abandoned.ID}, {Preferred: r.block.ID}}}, true)
+	require.True(t, r.fetcher.HasMissingBlocks())
+	require.False(t, r.fetcher.ExpectsChild(tip), "after an answer")
+}
+
+func TestRemainingChunksOfFencedProposerAreExpectedForOneRoundTrip(t *testing.T) {
+	for _, isFenced := range []bool{false, true} {
+		r := newChunkReceiver(t, 1)
+		r.block = r.BuildBlock(r.Chain.GetRoot(), chain.Header{Proposer: 13}, r.block.Transfers...)
+		if r.receiveChunks(10, relay.Assignment{}, 0); isFenced {
+			r.Peers.Demote(13, peers.Silent, 0)
+		}
+		require.True(t, r.fetcher.ExpectsChild(r.Chain.GetRoot()))
+		r.Now += r.Peers.GetUsualRoundTrip() + r.Timing.TimeoutMargin
+		require.Equal(t, !isFenced, r.fetcher.ExpectsChild(r.Chain.GetRoot()))
 	}
 }

@@ -31,9 +31,10 @@ const (
 
 // missingBlock is a block that a peer has named and this node lacks.
 type missingBlock struct {
-	id     chain.Hash
-	height uint64
-	source chain.ValidatorID
+	// parentID is zero if only a child has named the block.
+	id, parentID chain.Hash
+	height       uint64
+	source       chain.ValidatorID
 	// isSourceLocal says that source is in this site and has not been asked yet.
 	isSourceLocal bool
 	// isRelayed says that the relay should have brought the block.
@@ -88,13 +89,21 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Fetc
 // HasMissingBlocks reports whether a block is being fetched.
 func (f *Fetcher) HasMissingBlocks() bool { return len(f.missing) > 0 }
 
-// ExpectsBlock reports whether a fetch or further chunks are likely to bring a block at height soon.
-func (f *Fetcher) ExpectsBlock(height uint64) bool {
+// ExpectsChild reports whether a fetch or further chunks are likely to bring a child of parent soon. The relay drops the
+// remaining chunks of a fenced proposer, and the later blocks of its branch are no children of the backup's.
+func (f *Fetcher) ExpectsChild(parent *consensus.Node) bool {
 	minStartedAt := f.step.Now - f.getRelayGrace() - f.peers.GetAnswerTimeout()
 	return slices.ContainsFunc(f.missing, func(missing *missingBlock) bool {
-		return missing.height == height && missing.firstNamedAt > minStartedAt
-	}) ||
-		slices.ContainsFunc(f.partials, func(partial *partialBlock) bool { return partial.height == height && partial.startedAt > minStartedAt })
+		return missing.height == parent.Height+1 && cmp.Or(missing.parentID, parent.ID) == parent.ID && missing.firstNamedAt > minStartedAt
+	}) || slices.ContainsFunc(f.partials, func(partial *partialBlock) bool {
+		return partial.parentID == parent.ID && partial.startedAt > minStartedAt && (partial.isComplete() || !f.isCutOff(partial))
+	})
+}
+
+// isCutOff reports whether the proposer of partial was fenced so long ago that the chunks which had passed would be here.
+func (f *Fetcher) isCutOff(partial *partialBlock) bool {
+	demotion, _ := f.peers.FindDemotion(partial.proposer)
+	return f.peers.IsFenced(partial.proposer) && f.step.AwaitDeadline(max(demotion.At, partial.updatedAt)+f.peers.GetUsualRoundTrip()+f.step.Timing.TimeoutMargin)
 }
 
 // getRelayGrace returns how long the relay may take. A fetch that overtakes a slow relay would double the bytes just
@@ -132,20 +141,20 @@ func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
 func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isRelayed bool) {
 	rootID, isFenced := f.chain.GetRoot().ID, f.peers.IsFenced(from)
 	extendsRoot, parentID := branch.Parent == rootID, branch.Parent
-	for i := range branch.Stances {
-		stance := &branch.Stances[i]
-		if stance.Accepted && extendsRoot {
-			f.dropLosers(branch.FromHeight+uint64(i), stance.Preferred)
+	for i := range branch.VoteStates {
+		voteState := &branch.VoteStates[i]
+		if voteState.Accepted && extendsRoot {
+			f.dropLosers(branch.FromHeight+uint64(i), voteState.Preferred)
 		}
 		// A validator that finds its own lock invalid prefers nothing, and still holds the block.
-		if id := cmp.Or(stance.Preferred, stance.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil && (!isFenced || stance.Accepted) {
-			f.noteMissing(id, branch.FromHeight+uint64(i), from, isRelayed && !stance.Accepted)
+		if id := cmp.Or(voteState.Preferred, voteState.Lock.Child); extendsRoot && !id.IsZero() && f.chain.FindNode(id) == nil && (!isFenced || voteState.Accepted) {
+			f.noteMissing(id, parentID, branch.FromHeight+uint64(i), from, isRelayed && !voteState.Accepted)
 		}
 		// A branch that starts with an unlocked rival of this node's choice is needed only once that has won.
-		if parent := f.chain.FindNode(parentID); parent != nil && !stance.Accepted && !stance.Lock.IsSet() && parent.PrefersOtherChild(stance.Preferred) {
+		if parent := f.chain.FindNode(parentID); parent != nil && !voteState.Accepted && !voteState.Lock.IsSet() && parent.PrefersOtherChild(voteState.Preferred) {
 			return
 		}
-		extendsRoot, parentID = extendsRoot || stance.Preferred == rootID, stance.Preferred
+		extendsRoot, parentID = extendsRoot || voteState.Preferred == rootID, voteState.Preferred
 	}
 }
 
@@ -154,7 +163,7 @@ func (f *Fetcher) dropLosers(height uint64, winner chain.Hash) {
 	f.missing = slices.DeleteFunc(f.missing, func(missing *missingBlock) bool { return missing.height == height && missing.id != winner })
 }
 
-func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.ValidatorID, isRelayed bool) {
+func (f *Fetcher) noteMissing(id, parentID chain.Hash, height uint64, source chain.ValidatorID, isRelayed bool) {
 	if height <= f.chain.GetRoot().Height || height > f.chain.GetHorizon() {
 		return
 	}
@@ -167,7 +176,7 @@ func (f *Fetcher) noteMissing(id chain.Hash, height uint64, source chain.Validat
 		slices.SortStableFunc(f.missing, func(a, b *missingBlock) int { return cmp.Compare(a.height, b.height) })
 		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
-	missing.namedAt = now
+	missing.namedAt, missing.parentID = now, cmp.Or(parentID, missing.parentID)
 	if missing.source != 0 && f.peers.IsSlow(source) {
 		return
 	}

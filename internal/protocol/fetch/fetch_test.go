@@ -30,7 +30,7 @@ func TestNamedBlockIsFetchedUnlessTheRelayBringsIt(t *testing.T) {
 			}
 			return count
 		}
-		fetcher.NoteBranch(2, &message.Branch{FromHeight: 1, Parent: block.Parent, Stances: []snow.Stance{{Preferred: block.ID}}}, true)
+		fetcher.NoteBranch(2, &message.Branch{FromHeight: 1, Parent: block.Parent, VoteStates: []snow.VoteState{{Preferred: block.ID}}}, true)
 		require.Zero(t, countRequests(20*time.Millisecond))
 		if isRelayed {
 			fetcher.ReceiveBlock(3, message.BlockPrefix{}, block)
@@ -48,7 +48,7 @@ func TestRequestMovesFromADemotedSitePeerToAnotherSite(t *testing.T) {
 	fetcher, block := fetch.New(v.Context, v.Chain, v.Peers), v.BuildBlock(v.Chain.GetRoot(), chain.Header{})
 	nameBlock := func(sources ...chain.ValidatorID) (receivers []chain.ValidatorID) {
 		for _, source := range sources {
-			fetcher.NoteBranch(source, &message.Branch{FromHeight: 1, Parent: block.Parent, Stances: []snow.Stance{{Preferred: block.ID}}}, false)
+			fetcher.NoteBranch(source, &message.Branch{FromHeight: 1, Parent: block.Parent, VoteStates: []snow.VoteState{{Preferred: block.ID}}}, false)
 		}
 		fetcher.Step()
 		receivers, _ = v.PopPackets(message.KindFetch)
@@ -63,11 +63,11 @@ func TestRivalBranchIsFetchedOnceAndOnlyIfItIsLocked(t *testing.T) {
 	for _, isLocked := range []bool{false, true} {
 		v := parttest.New(t, 9)
 		fetcher, own := fetch.New(v.Context, v.Chain, v.Peers), v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
-		stances, expectedCount := []snow.Stance{{Preferred: chain.Hash{1}}, {Preferred: chain.Hash{2}}, {Preferred: chain.Hash{3}}}, 1
+		voteStates, expectedCount := []snow.VoteState{{Preferred: chain.Hash{1}}, {Preferred: chain.Hash{2}}, {Preferred: chain.Hash{3}}}, 1
 		if isLocked {
-			stances[0].Lock, expectedCount = snow.Choice{Child: chain.Hash{1}}, len(stances)
+			voteStates[0].Lock, expectedCount = snow.Choice{Child: chain.Hash{1}}, len(voteStates)
 		}
-		fetcher.NoteBranch(2, &message.Branch{FromHeight: 1, Parent: own.Block.Parent, Stances: stances}, false)
+		fetcher.NoteBranch(2, &message.Branch{FromHeight: 1, Parent: own.Block.Parent, VoteStates: voteStates}, false)
 		fetcher.Step()
 		if isLocked {
 			v.Now += 2 * v.Peers.GetAckTimeout(false)
@@ -127,7 +127,7 @@ func TestFenceStopsOnlyWhatComesFromTheProposerItself(t *testing.T) {
 			fetcher.ReceiveBlock(test.from, message.BlockPrefix{}, block)
 			require.Equal(t, test.expectsHeld, v.Chain.FindNode(block.ID) != nil)
 			require.Equal(t, test.expectsSent, len(v.PopOutput().Messages) > 0)
-			fetcher.NoteBranch(test.from, &message.Branch{FromHeight: 1, Parent: block.Parent, Stances: []snow.Stance{{Preferred: block.ID}}}, true)
+			fetcher.NoteBranch(test.from, &message.Branch{FromHeight: 1, Parent: block.Parent, VoteStates: []snow.VoteState{{Preferred: block.ID}}}, true)
 			require.False(t, fetcher.HasMissingBlocks())
 		})
 	}

@@ -108,7 +108,7 @@ func (f *Fetcher) holdBlock(from chain.ValidatorID, block *chain.Block) {
 	if missing := f.findMissing(block.ID); f.chain.HoldBlock(block, missing != nil) != nil {
 		f.missing = slices.DeleteFunc(f.missing, func(other *missingBlock) bool { return other == missing })
 		if f.chain.FindNode(block.Parent) == nil {
-			f.noteMissing(block.Parent, block.Height-1, from, true)
+			f.noteMissing(block.Parent, chain.Hash{}, block.Height-1, from, true)
 		}
 	}
 }
@@ -235,9 +235,9 @@ func (f *Fetcher) reassignUnacked() {
 func (f *Fetcher) reassign(failed delegation) {
 	// In a partition every delegate of a site fails in turn, so a block is given up once it is old.
 	isCurrent := failed.piece.header.Height >= f.chain.GetRoot().Height && f.peers.HasQuorum()
-	// A further copy would only make a loaded machine later.
-	isLoadedLeaf := !failed.Assignment.HasRange() && f.peers.GetLoad(failed.To) >= liveness.HighLoad
-	if replacement, found := f.peers.GetTopology().Reassign(f.getRoute(failed.piece), failed.Hop); found && isCurrent && !isLoadedLeaf && !failed.isDuplicated {
+	// A further copy would only make a loaded or degraded machine later.
+	isLateLeaf := !failed.Assignment.HasRange() && (f.peers.GetLoad(failed.To) >= liveness.HighLoad || f.peers.IsDegraded(failed.To))
+	if replacement, found := f.peers.GetTopology().Reassign(f.getRoute(failed.piece), failed.Hop); found && isCurrent && !isLateLeaf && !failed.isDuplicated {
 		f.sendHop(failed.piece, replacement, false)
 	}
 }

@@ -18,7 +18,7 @@ func (f *Forwarder) findBackup() (id chain.ValidatorID, found bool) {
 }
 
 // followDetours keeps a window of the transfers that a backup has acknowledged, and copies them to the proposer
-// once that acknowledges again. The backup may be sick too, and its own timeouts are then long.
+// once that acknowledges again. The backup may be degraded too, and its own timeouts are then long.
 func (f *Forwarder) followDetours(acknowledged packet) {
 	if len(f.proposers) != 1 {
 		return

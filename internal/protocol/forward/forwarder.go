@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -158,7 +159,11 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 		} else if node.Height >= f.fullHeight+drainingBlockCount {
 			f.fullUntil = 0
 		}
-		if f.noteProposed(node); node.Block.Flags.Has(chain.FlagBacklog) {
+		f.noteProposed(node)
+	}
+	// A node that missed the flag would accuse the proposer of omitting the transfers for which it had no room.
+	for _, node := range slices.Concat(changes.Held, changes.Imported) {
+		if node.Block.Flags.Has(chain.FlagBacklog) {
 			f.crowdedHeight, f.crowdedAt = max(f.crowdedHeight, node.Height), f.step.Now
 		}
 	}

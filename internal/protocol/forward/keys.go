@@ -18,7 +18,7 @@ import (
 var (
 	// ErrKeyReplaced means that the transfer's nonce is unused in the durable state, and that no later block can hold its key.
 	ErrKeyReplaced = errors.New("the transfer's key has been replaced")
-	errUnknownKey  = errors.New("the accepted chain lacks one of the transfer's accounts, or its key")
+	errUnknownKey  = errors.New("the accepted chain lacks one of the transfer's accounts or keys")
 )
 
 // getDurableAuthority decides for the first block that is not durable, and so for every undecided one if it returns keytable.Replaced.

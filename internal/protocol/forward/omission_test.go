@@ -1,6 +1,7 @@
 package forward_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,5 +36,21 @@ func TestSuccessorIsJudgedByItsFirstBlock(t *testing.T) {
 			require.Equal(t, test.expectsAccusation, forwarder.TakeOmission() == successor)
 			require.Zero(t, forwarder.TakeOmission())
 		})
+	}
+}
+
+func TestImportedBlockWithABacklogIsNoOmission(t *testing.T) {
+	for flags, expectsAccusation := range map[chain.BlockFlags]bool{0: true, chain.FlagBacklog: false} {
+		v := parttest.New(t, 9)
+		forwarder := newForwarder(v)
+		require.NoError(t, forwarder.Submit(newTransfer(1, 0), 0))
+		receivers, batches := runForwarder(v, forwarder, 50*time.Millisecond)
+		forwarder.NoteAck(message.Ack{Stamp: batches[0].Stamp, NextHeight: 1})
+
+		block := v.BuildBlock(v.Chain.GetRoot(), chain.Header{Proposer: receivers[0], Flags: flags})
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{block}))
+		forwarder.NoteChanges(new(v.Chain.TakeChanges()))
+		_, batches = runForwarder(v, forwarder, 10*time.Millisecond)
+		require.Equal(t, expectsAccusation, slices.ContainsFunc(batches, func(batch message.Transfers) bool { return batch.OmittedBy != 0 }), "flags %d", flags)
 	}
 }

@@ -1,31 +1,31 @@
 package membership_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/membership"
 	"rowena.example/snownet/internal/protocol/parttest"
 )
 
-// rosterProposer proposes and accepts every block of a network that began with eight validators.
+// rosterProposer proposes and accepts every block of a network of at most eight validators.
 type rosterProposer struct {
 	*parttest.Validator
 	t       *testing.T
 	members *membership.Membership
 }
 
-func (p *rosterProposer) acceptBlock(changes []chain.RosterChange) {
-	block, _ := p.Chain.GetState().Build(nil, chain.Header{}, changes, nil)
+func (p *rosterProposer) acceptBlock(changes []chain.RosterChange) { p.acceptBlockInEpoch(0, changes) }
+
+// acceptBlockInEpoch keeps the parent's epoch if that is greater.
+func (p *rosterProposer) acceptBlockInEpoch(epoch uint32, changes []chain.RosterChange) {
+	block, _ := p.Chain.GetState().Build(nil, chain.Header{Epoch: epoch}, changes, nil)
 	require.NoError(p.t, p.Chain.ImportAccepted([]*chain.Block{block}))
 	p.SyncLog()
-	p.members.NoteCommitted(p.Chain.TakeChanges().Committed)
+	p.Chain.TakeChanges()
 	p.Peers.AdoptRoster(false)
 	p.Peers.Refresh()
 	p.PassTime(time.Second, 8)
@@ -77,25 +77,37 @@ func TestUndecidedJoinOfADrainedNameCountsAgainstTheLimit(t *testing.T) {
 	require.Empty(t, p.members.SelectChanges(p.AttachBlock(block)))
 }
 
-// A recovery keeps a draining survivor in the roster, although the log holds its leave.
+// A recovery keeps a draining survivor in the roster, although the chain holds its leave. Seven validators allow one request.
 func TestMemberWhoseLeaveWasVoidedBlocksNoChange(t *testing.T) {
-	v := parttest.NewWithID(t, 7, 1)
-	members, leaver := membership.New(v.Context, v.Chain, v.Peers, v.Gates), v.Genesis.Validators[6]
-	block, _ := v.Chain.GetState().Build(nil, chain.Header{}, []chain.RosterChange{{Kind: chain.Leave, Validator: leaver}}, nil)
-	members.NoteCommitted([]*consensus.Node{{Block: block}})
-	v.PassTime(time.Second, 7)
-	members.ReceiveChange(chain.RosterChange{Kind: chain.Leave, Validator: leaver})
-	require.Len(t, members.SelectChanges(v.Chain.GetRoot()), 1)
+	for name, kind := range map[string]chain.ChangeKind{"its next leave": chain.Leave, "a newcomer's join": chain.Join} {
+		t.Run(name, func(t *testing.T) {
+			v := parttest.NewWithID(t, 7, 1)
+			p, leaver := &rosterProposer{v, t, membership.New(v.Context, v.Chain, v.Peers, v.Gates)}, v.Genesis.Validators[6]
+			getFutureSize := func() int { return v.Chain.GetState().Roster.GetSize(v.Chain.GetState().Height + v.Parameters.Depth) }
+			p.acceptBlock([]chain.RosterChange{{Kind: chain.Leave, Validator: leaver}})
+			require.Equal(t, 6, getFutureSize())
+			var survivors []chain.RosterChange
+			for _, validator := range v.Genesis.Validators {
+				survivors = append(survivors, chain.RosterChange{Kind: chain.Survive, RequestHeight: 1, Validator: validator})
+			}
+			p.acceptBlockInEpoch(1, survivors)
+			require.Equal(t, 7, getFutureSize())
+
+			request, expectedSize := chain.RosterChange{Kind: kind, RequestHeight: 2, Validator: leaver}, 6
+			if kind == chain.Join {
+				request.Validator, expectedSize = chain.Validator{ID: 8, Name: "n7", Site: leaver.Site}, 8
+			}
+			p.members.ReceiveChange(request)
+			changes := p.members.SelectChanges(v.Chain.GetRoot())
+			require.Equal(t, []chain.RosterChange{request}, changes)
+			p.acceptBlock(changes)
+			require.Equal(t, expectedSize, getFutureSize())
+		})
+	}
 }
 
 func TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted(t *testing.T) {
 	p := removeHalfOfRoster(t, chain.Leave)
 	p.members = membership.New(p.Context, p.Chain, p.Peers, p.Gates)
-	offsets := p.listJoinOffsets()
-	require.Len(t, offsets, 4)
-	var violation error
-	if offsets[1]-offsets[0] < 32 {
-		violation = fmt.Errorf("joins at the block offsets %v, expected 32 blocks between them", offsets)
-	}
-	knownissue.ExpectFailure(t, "drained-names-after-restart", violation)
+	require.Equal(t, []int{0, 32, 64, 96}, p.listJoinOffsets())
 }

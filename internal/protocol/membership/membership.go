@@ -50,7 +50,6 @@ type Membership struct {
 	// hasLeft says that the remaining roster no longer needs this node's answers.
 	hasLeft bool
 
-	drained  drainedNames
 	requests []request
 	// hasNewRequest says that a request has come since the last SelectChanges.
 	hasNewRequest bool

@@ -30,14 +30,14 @@ func (m *Membership) requestJoinThroughSpare() {
 
 // isBeingReplaced reports whether this node, a join request or a later member has the name of old and another key.
 func (m *Membership) isBeingReplaced(old chain.Validator) bool {
-	isNamesake := func(other chain.Validator) bool { return other.Name == old.Name && other.ID != old.ID }
+	hasSameName := func(other chain.Validator) bool { return other.Name == old.Name && other.ID != old.ID }
 	members := m.peers.GetRoster()
 	for slot := range roster.Slot(members.SlotCount()) {
-		if member := members.GetMember(slot); member.Until == roster.NoEnd && isNamesake(member.Validator) {
+		if member := members.GetMember(slot); member.Until == roster.NoEnd && hasSameName(member.Validator) {
 			return true
 		}
 	}
-	return isNamesake(m.step.Self) || slices.ContainsFunc(m.requests, func(kept request) bool {
-		return kept.Kind == chain.Join && !kept.isEarlyJoin && isNamesake(kept.Validator)
+	return hasSameName(m.step.Self) || slices.ContainsFunc(m.requests, func(kept request) bool {
+		return kept.Kind == chain.Join && !kept.isEarlyJoin && hasSameName(kept.Validator)
 	})
 }

@@ -14,7 +14,7 @@
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
 //	verdict    stamp(8) build(8) count(4) transfer... in a request, and stamp(8) machine(8) tag(16) in its reply
 //	forgery    blockID(32) index(4)
-//	branch     count(1), and unless that is 0: fromHeight(8) parent(32) stance... then three sets for each stance
+//	branch     count(1), and unless that is 0: fromHeight(8) parent(32) vote state... then three sets for each vote state
 //
 // A stream message is a BlockPrefix and its block, a delta or a Chunk, or a transfers packet of any size. An empty message is ignored.
 package message

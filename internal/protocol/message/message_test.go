@@ -16,46 +16,46 @@ import (
 
 const maxBodySize = MaxDatagramSize - HeaderSize
 
-func drawStance(t *rapid.T) (stance snow.Stance) {
-	stance.Preferred, stance.Accepted = chain.Hash{rapid.ByteMax(2).Draw(t, "preferred")}, rapid.Bool().Draw(t, "accepted")
-	for _, choice := range []*snow.Choice{&stance.Vote, &stance.Lock, &stance.HighestLock, &stance.Rejected} {
+func drawVoteState(t *rapid.T) (voteState snow.VoteState) {
+	voteState.Preferred, voteState.Accepted = chain.Hash{rapid.ByteMax(2).Draw(t, "preferred")}, rapid.Bool().Draw(t, "accepted")
+	for _, choice := range []*snow.Choice{&voteState.Vote, &voteState.Lock, &voteState.HighestLock, &voteState.Rejected} {
 		if child := rapid.ByteMax(2).Draw(t, "child"); child != 0 {
 			*choice = snow.Choice{Ballot: rapid.Uint32().Draw(t, "ballot"), Child: chain.Hash{child}}
 		}
 	}
-	stance.LockTally = rapid.Make[snow.Tally]().Draw(t, "tally")
-	stance.LockTally.BackerCount = min(stance.LockTally.BackerCount, stance.LockTally.Size)
-	for _, set := range stance.ListSets() {
+	voteState.LockTally = rapid.Make[snow.Tally]().Draw(t, "tally")
+	voteState.LockTally.BackerCount = min(voteState.LockTally.BackerCount, voteState.LockTally.Size)
+	for _, set := range voteState.ListSets() {
 		stride := rapid.IntRange(1, 3000).Draw(t, "stride")
 		for slot := stride - 1; slot < 2000; slot += stride {
 			set.Add(roster.Slot(slot))
 		}
 	}
-	return stance
+	return voteState
 }
 
-// A branch that does not fit loses its highest stances and some backers, and never gains one.
+// A branch that does not fit loses its highest vote states and some backers, and never gains one.
 func TestAnswerKeepsTheLowestHeightsThatFit(t *testing.T) {
 	var received Answer // It is reused, as in the engine.
 	rapid.Check(t, func(t *rapid.T) {
 		sent := Answer{Round: rapid.Uint64().Draw(t, "round"), HeldTime: 1, Sequence: 2, HeardSequence: 3, Report: Report{4, 5, true}}
-		sent.Branch = Branch{FromHeight: 6, Parent: chain.Hash{7}, Stances: rapid.SliceOfN(rapid.Custom(drawStance), 1, 2*MaxBranchHeights).Draw(t, "stances")}
+		sent.Branch = Branch{FromHeight: 6, Parent: chain.Hash{7}, VoteStates: rapid.SliceOfN(rapid.Custom(drawVoteState), 1, 2*MaxBranchHeights).Draw(t, "voteStates")}
 		encoded := sent.AppendEncoded(nil, maxBodySize)
 		require.LessOrEqual(t, len(encoded), maxBodySize)
 		reader := wire.NewReader(encoded)
 		received.Read(&reader)
 		require.NoError(t, reader.Finish())
-		require.NotEmpty(t, received.Branch.Stances)
-		require.LessOrEqual(t, len(received.Branch.Stances), MaxBranchHeights)
+		require.NotEmpty(t, received.Branch.VoteStates)
+		require.LessOrEqual(t, len(received.Branch.VoteStates), MaxBranchHeights)
 
 		expected := sent
-		expected.Branch.Stances = sent.Branch.Stances[:len(received.Branch.Stances)]
-		for i := range expected.Branch.Stances {
-			for kind, set := range expected.Branch.Stances[i].ListSets() {
-				receivedSet, sentCount := *received.Branch.Stances[i].ListSets()[kind], set.Count()
+		expected.Branch.VoteStates = sent.Branch.VoteStates[:len(received.Branch.VoteStates)]
+		for i := range expected.Branch.VoteStates {
+			for kind, set := range expected.Branch.VoteStates[i].ListSets() {
+				receivedSet, sentCount := *received.Branch.VoteStates[i].ListSets()[kind], set.Count()
 				set.Merge(receivedSet)
 				require.Equal(t, sentCount, set.Count(), "a set gained a backer")
-				if len(sent.Branch.Stances) == 1 {
+				if len(sent.Branch.VoteStates) == 1 {
 					require.Equal(t, sentCount, receivedSet.Count(), "the sets of one height fit")
 				}
 				*set = receivedSet
@@ -123,18 +123,18 @@ func TestAgeSaturates(t *testing.T) {
 
 // FuzzRead checks that the decoders accept any input, and that what they return keeps its limits.
 func FuzzRead(f *testing.F) {
-	f.Add((&Answer{Branch: Branch{Stances: []snow.Stance{{Lockers: snow.Set{1 << 60}, Voters: snow.Set{1<<64 - 1}}}}}).AppendEncoded(nil, maxBodySize))
+	f.Add((&Answer{Branch: Branch{VoteStates: []snow.VoteState{{Lockers: snow.Set{1 << 60}, Voters: snow.Set{1<<64 - 1}}}}}).AppendEncoded(nil, maxBodySize))
 	f.Add((&Transfers{Transfers: make([]chain.Transfer, 1), Ages: []time.Duration{0}}).AppendEncoded(nil, 0))
 	f.Add((&Backers{Claim: Claim{Choice: snow.Choice{Child: chain.Hash{1}}}, Set: snow.Set{1}}).AppendEncoded(nil, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var answer Answer
 		answerReader, queryReader, transfersReader := wire.NewReader(data), wire.NewReader(data), wire.NewReader(data)
 		answer.Read(&answerReader)
-		require.LessOrEqual(t, max(len(answer.Branch.Stances), len(readQuery(&queryReader).Branch.Stances)), MaxBranchHeights)
+		require.LessOrEqual(t, max(len(answer.Branch.VoteStates), len(readQuery(&queryReader).Branch.VoteStates)), MaxBranchHeights)
 		if answerReader.ReadRest(); answerReader.Finish() == nil {
-			for _, stance := range answer.Branch.Stances {
-				require.LessOrEqual(t, stance.LockTally.BackerCount, stance.LockTally.Size)
-				require.LessOrEqual(t, 64*len(stance.Lockers), chain.MaxRosterSize+63)
+			for _, voteState := range answer.Branch.VoteStates {
+				require.LessOrEqual(t, voteState.LockTally.BackerCount, voteState.LockTally.Size)
+				require.LessOrEqual(t, 64*len(voteState.Lockers), chain.MaxRosterSize+63)
 			}
 		}
 		backersReader := wire.NewReader(data)

@@ -31,29 +31,29 @@ type Condition struct {
 	MaxHold time.Duration
 }
 
-// Branch is a validator's stances along its preferred chain. The first is about the children of
+// Branch is a validator's vote states along its preferred chain. The first is about the children of
 // Parent, which are at FromHeight, and each further one about the children of the previous Preferred.
 type Branch struct {
 	FromHeight uint64
 	Parent     chain.Hash
-	Stances    []snow.Stance
+	VoteStates []snow.VoteState
 }
 
 // appendEncoded writes the lowest heights and their sets first, and leaves out what does not fit in maxSize.
 func (b *Branch) appendEncoded(buffer []byte, maxSize int, rotation uint64) []byte {
 	const emptySetsSize = 3 * snow.MinSetSize
 	start, count := len(buffer), 0
-	if buffer = append(buffer, 0); len(b.Stances) == 0 {
+	if buffer = append(buffer, 0); len(b.VoteStates) == 0 {
 		return buffer
 	}
 	buffer = append(appendUint64s(buffer, b.FromHeight), b.Parent[:]...)
-	for ; count < min(len(b.Stances), MaxBranchHeights) && len(buffer)-start+snow.MaxStanceSize+(count+1)*emptySetsSize <= maxSize; count++ {
-		buffer = b.Stances[count].AppendEncoded(buffer)
+	for ; count < min(len(b.VoteStates), MaxBranchHeights) && len(buffer)-start+snow.MaxVoteStateSize+(count+1)*emptySetsSize <= maxSize; count++ {
+		buffer = b.VoteStates[count].AppendEncoded(buffer)
 	}
 	buffer[start] = byte(count)
 	reservedSize := count * emptySetsSize
 	for i := range count {
-		for _, set := range b.Stances[i].ListSets() {
+		for _, set := range b.VoteStates[i].ListSets() {
 			reservedSize -= snow.MinSetSize
 			buffer = set.AppendEncoded(buffer, maxSize-(len(buffer)-start)-reservedSize, rotation)
 		}
@@ -61,28 +61,28 @@ func (b *Branch) appendEncoded(buffer []byte, maxSize int, rotation uint64) []by
 	return buffer
 }
 
-// read replaces b, and reuses the memory of its stances and their sets.
+// read replaces b, and reuses the memory of its vote states and their sets.
 func (b *Branch) read(reader *wire.Reader) {
 	count := int(reader.ReadUint8())
-	if *b = (Branch{Stances: b.Stances[:0]}); count == 0 {
+	if *b = (Branch{VoteStates: b.VoteStates[:0]}); count == 0 {
 		return
 	}
 	if count > MaxBranchHeights {
-		reader.Fail("%d stances exceed the limit of %d", count, MaxBranchHeights)
+		reader.Fail("%d vote states exceed the limit of %d", count, MaxBranchHeights)
 		return
 	}
-	b.FromHeight, b.Parent, b.Stances = reader.ReadUint64(), reader.ReadHash(), slices.Grow(b.Stances, count)[:count]
-	for i := range b.Stances {
-		b.Stances[i].Read(reader)
+	b.FromHeight, b.Parent, b.VoteStates = reader.ReadUint64(), reader.ReadHash(), slices.Grow(b.VoteStates, count)[:count]
+	for i := range b.VoteStates {
+		b.VoteStates[i].Read(reader)
 	}
-	for i := range b.Stances {
-		for _, set := range b.Stances[i].ListSets() {
+	for i := range b.VoteStates {
+		for _, set := range b.VoteStates[i].ListSets() {
 			set.Read(reader)
 		}
 	}
 }
 
-// Query asks for the stances from FromHeight up.
+// Query asks for the vote states from FromHeight up.
 type Query struct {
 	Round      uint64
 	Sequence   uint64

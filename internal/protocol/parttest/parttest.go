@@ -78,7 +78,7 @@ func NewInSites(t testing.TB, rosterSize, siteCount int, id chain.ValidatorID) *
 func (v *Validator) CanVote(uint64) bool { return true }
 
 // GetShortcutTime implements consensus.Policy.
-func (v *Validator) GetShortcutTime(*consensus.Contest) time.Duration { return 0 }
+func (v *Validator) GetShortcutTime(*consensus.ConflictSet) time.Duration { return 0 }
 
 // BuildBlock returns a valid child of parent, which differs from its siblings by header or transfers.
 func (v *Validator) BuildBlock(parent *consensus.Node, header chain.Header, transfers ...chain.Transfer) *chain.Block {

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -53,6 +54,27 @@ func (v *View) noteOwnLink(peer chain.ValidatorID, roundTrip time.Duration) {
 		(l.isDegraded || v.table.GetOwnLoad() < liveness.FullLoad) // On a saturated core, the delay is its own.
 }
 
+// NotePeerAck is NoteAck, unless the acknowledgement shows that the link of peer is slow. It then lengthens no timeout, and routes
+// avoid peer until its own flag has had time to arrive.
+func (v *View) NotePeerAck(peer chain.ValidatorID, sentAt time.Duration) {
+	if v.isDelayedByLink(peer, sentAt) {
+		v.extendPenalty(peer, v.step.Timing.SlowLinkPenalty)
+		return
+	}
+	v.NoteAck(peer, sentAt, v.IsLocal(peer))
+}
+
+// isDelayedByLink reports whether the acknowledgement of what peer was sent at sentAt is far later than another of that time,
+// although neither its load nor the proposer's role explains that.
+func (v *View) isDelayedByLink(peer chain.ValidatorID, sentAt time.Duration) bool {
+	p := v.getPath(v.IsLocal(peer))
+	if v.step.Now-sentAt <= p.usualRoundTrip+v.step.Timing.DegradedRoundTrip || p.promptSentAt < sentAt {
+		return false
+	}
+	slot, isMember := v.roster.FindSlot(peer)
+	return isMember && v.GetLoad(slot) < liveness.HighLoad && !slices.Contains(v.GetRoles().Proposers, slot)
+}
+
 // updateOwnLoss reports whether the node's link has been lossy for lossyTime.
 func (v *View) updateOwnLoss() (isDegraded bool) {
 	switch share := v.GetLossShare(); {
@@ -62,6 +84,15 @@ func (v *View) updateOwnLoss() (isDegraded bool) {
 		v.lossySince = v.step.Now
 	}
 	return v.lossySince != 0 && v.step.Now-v.lossySince >= lossyTime
+}
+
+// PublishLastBeat makes the peers of a node that shuts down route around it as soon as that beat reaches them. A suspicion
+// rests on a number of queries, which a large roster spreads over more time than the node goes on working.
+func (v *View) PublishLastBeat() {
+	if v.self != nil {
+		v.table.SetOwnDegraded(true)
+		v.table.Beat(v.step.Now, v.selfSlot)
+	}
 }
 
 // HasPoorLink reports whether the node's own link is slow, or has been lossy for half of lossyTime.
@@ -79,6 +110,9 @@ func (v *View) GetDegradedRoundTrip() time.Duration {
 
 // IsHeard reports whether the heartbeat of the member in slot advances. Unlike IsLive, that holds for a degraded member.
 func (v *View) IsHeard(slot roster.Slot) bool { return v.live[slot] || v.degraded[slot] }
+
+// IsDegraded reports whether the member in slot is avoided for its slow or lossy link.
+func (v *View) IsDegraded(slot roster.Slot) bool { return v.degraded[slot] }
 
 // IsSlow reports whether id is degraded, or was demoted for its lateness. What it is asked for queues behind its backlog.
 func (v *View) IsSlow(id chain.ValidatorID) bool {

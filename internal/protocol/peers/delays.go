@@ -28,6 +28,8 @@ type path struct {
 	roundTrip, usualRoundTrip time.Duration
 	// ackDelay is the slowest recent acknowledgement as of ackedAt. Nodes with a role are busier than most.
 	ackDelay, ackedAt time.Duration
+	// promptSentAt is when the latest packet was sent whose acknowledgement took at most half of DegradedRoundTrip longer than usual.
+	promptSentAt time.Duration
 	// The last fastCount round trips, from fastSince on, took under half of usualRoundTrip, and at most maxFastRoundTrip.
 	fastCount                   int
 	fastSince, maxFastRoundTrip time.Duration
@@ -174,6 +176,9 @@ func (d *Delays) GetAckTimeout(isLocal bool) time.Duration {
 // NoteAck records that from has acknowledged, in time or not, what was sent at sentAt.
 func (d *Delays) NoteAck(from chain.ValidatorID, sentAt time.Duration, isLocal bool) {
 	p := d.getPath(isLocal)
+	if d.step.Now-sentAt <= p.usualRoundTrip+d.step.Timing.DegradedRoundTrip/2 {
+		p.promptSentAt = max(p.promptSentAt, sentAt)
+	}
 	// One slow peer can at most triple the timeout for the others.
 	delay := min(d.step.Now-sentAt, 3*p.roundTrip+d.step.Timing.TimeoutMargin)
 	if delay > p.getAckDelay(d.step.Now) {
@@ -194,6 +199,11 @@ func (d *Delays) NoteMissingAck(id chain.ValidatorID) {
 		duration := min(max(2*d.penalties[id].duration, shortest), d.step.Timing.MaxPenalty)
 		d.penalties[id] = penalty{d.step.Now + duration, duration}
 	}
+}
+
+// extendPenalty makes routes avoid id for at least duration, or until it acknowledges in time.
+func (d *Delays) extendPenalty(id chain.ValidatorID, duration time.Duration) {
+	d.penalties[id] = penalty{max(d.penalties[id].until, d.step.Now+duration), max(d.penalties[id].duration, duration)}
 }
 
 // Avoid makes routes avoid id for a few seconds, although it acknowledges.

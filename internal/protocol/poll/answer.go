@@ -47,8 +47,8 @@ func (p *Poller) answerQuery(held heldQuery) {
 	answer := p.buildAnswer(held.round, held.fromHeight)
 	// Staggered tests leave many heights undecided, whose sets they do not need. Those would displace the heartbeats.
 	if event := held.awaited.Event; (event == message.LockEvent || event == message.LockTallyEvent) && p.prefersSamples() && p.step.Parameters.Proposers == 1 {
-		for i := range answer.Branch.Stances {
-			answer.Branch.Stances[i].Lockers = nil
+		for i := range answer.Branch.VoteStates {
+			answer.Branch.VoteStates[i].Lockers = nil
 		}
 	}
 	answer.HeldTime, answer.HeardSequence = p.step.Now-held.receivedAt, p.peers.GetHeardSequence(held.from)
@@ -62,9 +62,9 @@ func (p *Poller) buildAnswer(round, fromHeight uint64) message.Answer {
 	}
 }
 
-// buildBranch returns stances that are valid until the next call.
+// buildBranch returns vote states that are valid until the next call.
 func (p *Poller) buildBranch(fromHeight uint64) message.Branch {
-	branch := p.chain.BuildBranch(fromHeight, p.stances)
-	p.stances = branch.Stances
+	branch := p.chain.BuildBranch(fromHeight, p.voteStates)
+	p.voteStates = branch.VoteStates
 	return branch
 }

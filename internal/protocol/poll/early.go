@@ -27,9 +27,9 @@ func (p *Poller) getStreamEnd() time.Duration {
 }
 
 // startEarlyRound starts the first round for the tip's child and for unstarted, if that child is expected and is the node's turn.
-func (p *Poller) startEarlyRound(unstarted []*consensus.Contest) {
+func (p *Poller) startEarlyRound(unstarted []*consensus.ConflictSet) {
 	streamEnd := p.getStreamEnd()
-	next, isKnown := p.chain.DescribeNextContest()
+	next, isKnown := p.chain.DescribeNextConflictSet()
 	if !isKnown || next.HasFirstRound || p.step.Now >= streamEnd || !p.peers.HasTurn(p.getTurn(&next)) || !p.schedule.budget.await(p.getRoundSize()) {
 		return
 	}
@@ -39,22 +39,22 @@ func (p *Poller) startEarlyRound(unstarted []*consensus.Contest) {
 	p.schedule.early = earlyRound{firstRound{next.Parent, next.Height}, draw, streamEnd}
 }
 
-// repeatEarlyRound asks the same peers again if they may not hold the early round's queries until they lock in contest.
+// repeatEarlyRound asks the same peers again if they may not hold the early round's queries until they lock in conflictSet.
 // A new draw would let the validator keep the better of two. It returns false if it waits for the budget.
-func (p *Poller) repeatEarlyRound(contest *consensus.Contest) bool {
+func (p *Poller) repeatEarlyRound(conflictSet *consensus.ConflictSet) bool {
 	early := &p.schedule.early
-	if early.firstRound != (firstRound{contest.Parent, contest.Height}) {
+	if early.firstRound != (firstRound{conflictSet.Parent, conflictSet.Height}) {
 		return true
 	}
-	if !contest.IsOwned || contest.ArrivedAt > early.expiresAt {
+	if !conflictSet.IsOwned || conflictSet.ArrivedAt > early.expiresAt {
 		if !p.schedule.budget.await(len(early.draw.Slots)) {
 			return false
 		}
 		p.schedule.lastRoundAt = p.step.Now
-		p.chain.ReopenFirstRound(contest)
+		p.chain.ReopenFirstRound(conflictSet)
 		p.sendRound(&round{
 			slots: early.draw.Slots, firstOf: []firstRound{early.firstRound},
-			awaited: p.newCondition(message.LockEvent, contest.Height, getLockRoundTrips(contest)),
+			awaited: p.newCondition(message.LockEvent, conflictSet.Height, getLockRoundTrips(conflictSet)),
 		})
 	}
 	*early = earlyRound{}

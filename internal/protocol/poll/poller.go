@@ -26,7 +26,7 @@ type firstRound struct {
 type round struct {
 	slots   []roster.Slot
 	awaited message.Condition
-	// isRepresentative says that the sample mirrors the roster, and that Snowball has yet to count its opinions.
+	// isRepresentative says that the sample mirrors the roster, and that Snowball has yet to count its poll responses.
 	isRepresentative bool
 	firstOf          []firstRound
 	// isWatched says that a late answer to this uniform round causes a follow-up round. Answers are late from lateAt, unless that is 0.
@@ -37,7 +37,7 @@ type round struct {
 	// Answers that were not held are back by expectedAt.
 	expectedAt, deadline time.Duration
 	answered             []roster.Slot
-	opinions             []consensus.Opinion
+	pollResponses        []consensus.PollResponse
 }
 
 // Poller asks and answers queries.
@@ -53,7 +53,7 @@ type Poller struct {
 	held                       []heldQuery
 	schedule                   schedule
 	lastProbeAt, lastRecheckAt time.Duration
-	stances                    []snow.Stance
+	voteStates                 []snow.VoteState
 }
 
 // New returns a Poller without rounds.
@@ -156,10 +156,10 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 	}
 	r.answered = append(r.answered, slot)
 	p.peers.NoteAnswer()
-	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.Stances); i++ {
-		stance, height := &answer.Branch.Stances[i], answer.Branch.FromHeight+uint64(i)
-		r.opinions = append(r.opinions, consensus.Opinion{Slot: slot, Height: height, Parent: parent, Opinion: snow.Opinion{Preferred: stance.Preferred, Vote: stance.Vote}})
-		parent = stance.Preferred
+	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.VoteStates); i++ {
+		voteState, height := &answer.Branch.VoteStates[i], answer.Branch.FromHeight+uint64(i)
+		r.pollResponses = append(r.pollResponses, consensus.PollResponse{Slot: slot, Height: height, Parent: parent, PollResponse: snow.PollResponse{Preferred: voteState.Preferred, Vote: voteState.Vote}})
+		parent = voteState.Preferred
 	}
 }
 
@@ -190,7 +190,7 @@ func (p *Poller) CloseRounds() {
 		}
 		if r.isRepresentative && (isLate || p.canTally(r)) {
 			r.isRepresentative = false
-			p.chain.TallyPreferences(r.answered, r.opinions, r.awaited.Event == message.PreferenceEvent)
+			p.chain.TallyPreferences(r.answered, r.pollResponses, r.awaited.Event == message.PreferenceEvent)
 		}
 		if !isLate && (!isComplete || r.isRepresentative) {
 			return false
@@ -215,11 +215,11 @@ func (p *Poller) canTally(r *round) bool {
 		return isComplete
 	}
 	counts, holdsAll := map[chain.Hash]int{}, true
-	for _, opinion := range r.opinions {
-		if opinion.Height != r.awaited.Height || opinion.Preferred.IsZero() || !p.peers.GetRoster().GetMember(opinion.Slot).IsActive(opinion.Height) {
+	for _, pollResponse := range r.pollResponses {
+		if pollResponse.Height != r.awaited.Height || pollResponse.Preferred.IsZero() || !p.peers.GetRoster().GetMember(pollResponse.Slot).IsActive(pollResponse.Height) {
 			continue
 		}
-		if node := p.chain.FindNode(opinion.Preferred); node == nil || node.IsVerifying() {
+		if node := p.chain.FindNode(pollResponse.Preferred); node == nil || node.IsVerifying() {
 			holdsAll = false
 		} else if counts[node.ID]++; 2*counts[node.ID] > len(r.slots) {
 			return true

@@ -51,7 +51,7 @@ func (r *race) startPreferenceRound(t *testing.T) {
 // answerRound has one more peer prefer each of the rivals with these indexes.
 func (r *race) answerRound(rivalIndexes ...int) {
 	for _, index := range rivalIndexes {
-		branch := message.Branch{FromHeight: 1, Parent: r.rivals[index].Parent, Stances: []snow.Stance{{Preferred: r.rivals[index].ID}}}
+		branch := message.Branch{FromHeight: 1, Parent: r.rivals[index].Parent, VoteStates: []snow.VoteState{{Preferred: r.rivals[index].ID}}}
 		r.poller.ReceiveAnswer(r.unanswered[0], &message.Answer{Round: r.stamp, Branch: branch})
 		r.unanswered = r.unanswered[1:]
 	}

@@ -48,7 +48,7 @@ type schedule struct {
 	lastRoundAt, lastGossipAt, lastPreferenceAt time.Duration
 	// pooledHeight is the greatest height that had a pooling round.
 	pooledHeight             uint64
-	contests                 []consensus.Contest
+	conflictSets             []consensus.ConflictSet
 	usesGossip, countsInTree bool
 	// needsFollowUp says that an answer has been late in a uniform round.
 	needsFollowUp bool
@@ -80,33 +80,33 @@ func (p *Poller) prefersSamples() bool {
 
 // GetShortcutTime implements consensus.Policy. In a large and steady network, the node's own test gets
 // its time first.
-func (p *Poller) GetShortcutTime(contest *consensus.Contest) time.Duration {
+func (p *Poller) GetShortcutTime(conflictSet *consensus.ConflictSet) time.Duration {
 	networkHeight, _ := p.gates.GetNetworkHead()
-	isStraggler := networkHeight > contest.Height+2+p.getStaggerLag(contest) || !p.gates.CanVote()
+	isStraggler := networkHeight > conflictSet.Height+2+p.getStaggerLag(conflictSet) || !p.gates.CanVote()
 	// The tree finds a quorum only if most validators lose queries, and then each pooled tally waits for a timeout.
-	isCountedForClient := contest.IsCounted && contest.UrgentHeight != 0 && p.CountsOwnedLocks()
+	isCountedForClient := conflictSet.IsCounted && conflictSet.UrgentHeight != 0 && p.CountsOwnedLocks()
 	if isStraggler || !p.prefersSamples() || isCountedForClient {
 		return 0
 	}
-	return p.getOverdueTime(contest)
+	return p.getOverdueTime(conflictSet)
 }
 
-// getOverdueTime returns when the node's own test should have decided contest.
-func (p *Poller) getOverdueTime(contest *consensus.Contest) time.Duration {
+// getOverdueTime returns when the node's own test should have decided conflictSet.
+func (p *Poller) getOverdueTime(conflictSet *consensus.ConflictSet) time.Duration {
 	roundTrip, interval := p.peers.GetRoundTrip()+p.step.Timing.LateBlockMargin/2, p.peers.GetBlockInterval()
-	overdueAt := contest.LockedAt + roundTrip
+	overdueAt := conflictSet.LockedAt + roundTrip
 	switch {
-	case contest.IsOwned:
-		overdueAt = contest.ArrivedAt + 2*(roundTrip+p.getLoadDelay())
-	case contest.LockedAt == 0:
-		return contest.ArrivedAt + 3*roundTrip // Snowball and the count of votes come first.
-	case contest.UrgentHeight > contest.Height:
+	case conflictSet.IsOwned:
+		overdueAt = conflictSet.ArrivedAt + 2*(roundTrip+p.getLoadDelay())
+	case conflictSet.LockedAt == 0:
+		return conflictSet.ArrivedAt + 3*roundTrip // Snowball and the count of votes come first.
+	case conflictSet.UrgentHeight > conflictSet.Height:
 		overdueAt += interval // The pooling round of the next height serves both.
 	}
-	if contest.UrgentHeight == 0 {
-		overdueAt += time.Duration(2+p.getStaggerLag(contest)) * interval
-	} else if contest.IsOwned {
-		overdueAt += time.Duration(min(contest.UrgentHeight-contest.Height, 2+p.getStaggerLag(contest))) * interval
+	if conflictSet.UrgentHeight == 0 {
+		overdueAt += time.Duration(2+p.getStaggerLag(conflictSet)) * interval
+	} else if conflictSet.IsOwned {
+		overdueAt += time.Duration(min(conflictSet.UrgentHeight-conflictSet.Height, 2+p.getStaggerLag(conflictSet))) * interval
 	}
 	return overdueAt
 }
@@ -151,7 +151,7 @@ func (p *Poller) shouldGossip() bool {
 	case parameters.Proposers > 1:
 		return p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples()
 	default:
-		return slices.ContainsFunc(p.schedule.contests, func(contest consensus.Contest) bool { return !contest.IsOwned })
+		return slices.ContainsFunc(p.schedule.conflictSets, func(conflictSet consensus.ConflictSet) bool { return !conflictSet.IsOwned })
 	}
 }
 
@@ -159,7 +159,7 @@ func (p *Poller) shouldGossip() bool {
 func (p *Poller) StartRounds(hasWork bool) {
 	p.recheckClaimant()
 	s := &p.schedule
-	s.contests = p.chain.AppendContests(s.contests[:0])
+	s.conflictSets = p.chain.AppendConflictSets(s.conflictSets[:0])
 	if p.gates.IsImporting() {
 		p.startPlainRound(readiness.MaxStepGap)
 		return
@@ -201,16 +201,16 @@ func (p *Poller) startPlainRound(interval time.Duration) {
 	}
 }
 
-// sendUniformRound sends r to a uniform sample, as the first round in contests.
-func (p *Poller) sendUniformRound(r *round, contests []*consensus.Contest) peers.Draw {
+// sendUniformRound sends r to a uniform sample, as the first round in conflictSets.
+func (p *Poller) sendUniformRound(r *round, conflictSets []*consensus.ConflictSet) peers.Draw {
 	draw := p.peers.DrawUniform(p.step.Parameters.SampleSize)
 	r.slots, r.isWatched, p.schedule.lastRoundAt = draw.Slots, true, p.step.Now
-	if held := p.schedule.contests; len(held) > 0 {
+	if held := p.schedule.conflictSets; len(held) > 0 {
 		p.chain.AddLaterRound(slices.DeleteFunc(slices.Clone(r.slots), p.peers.IsSelf), held[len(held)-1].Height, false)
 	}
-	for _, contest := range contests {
-		p.chain.AddFirstRound(contest, draw.Restrict(contest.Height))
-		r.firstOf = append(r.firstOf, firstRound{contest.Parent, contest.Height})
+	for _, conflictSet := range conflictSets {
+		p.chain.AddFirstRound(conflictSet, draw.Restrict(conflictSet.Height))
+		r.firstOf = append(r.firstOf, firstRound{conflictSet.Parent, conflictSet.Height})
 	}
 	p.gates.NoteDraw(draw)
 	p.sendRound(r)
@@ -224,19 +224,19 @@ func (p *Poller) newCondition(event message.Event, height uint64, roundTripCount
 // startPreferenceRound runs Snowball where it is needed, one round at a time. It returns false if it
 // waits for the budget.
 func (p *Poller) startPreferenceRound() bool {
-	index := slices.IndexFunc(p.schedule.contests, func(contest consensus.Contest) bool {
+	index := slices.IndexFunc(p.schedule.conflictSets, func(conflictSet consensus.ConflictSet) bool {
 		// A race whose votes are split may well have a quorum all the same, so it gets its time.
-		if contest.HasVote && p.step.Parameters.Proposers > 1 && p.step.Now < contest.ArrivedAt+4*p.peers.GetRoundTrip() {
+		if conflictSet.HasVote && p.step.Parameters.Proposers > 1 && p.step.Now < conflictSet.ArrivedAt+4*p.peers.GetRoundTrip() {
 			return false
 		}
-		return contest.NeedsSnowball || contest.ChildCount > 1 && !contest.KnowsLock && contest.HasPreference
+		return conflictSet.NeedsSnowball || conflictSet.ChildCount > 1 && !conflictSet.KnowsLock && conflictSet.HasPreference
 	})
 	if index < 0 || slices.ContainsFunc(p.open, func(r *round) bool { return r.awaited.Event == message.PreferenceEvent && r.isRepresentative }) {
 		return true
 	}
-	s, contest := &p.schedule, &p.schedule.contests[index]
+	s, conflictSet := &p.schedule, &p.schedule.conflictSets[index]
 	// Rounds that only confirm a preference leave half of the budget to the evidence.
-	if !contest.NeedsSnowball && !p.step.AwaitDeadline(s.lastPreferenceAt+2*s.budget.getCost(p.getRoundSize())) {
+	if !conflictSet.NeedsSnowball && !p.step.AwaitDeadline(s.lastPreferenceAt+2*s.budget.getCost(p.getRoundSize())) {
 		return true
 	}
 	size := p.getRoundSize()
@@ -249,7 +249,7 @@ func (p *Poller) startPreferenceRound() bool {
 	s.lastRoundAt, s.lastPreferenceAt = p.step.Now, p.step.Now
 	p.sendRound(&round{
 		slots: p.peers.DrawStratified(size), isRepresentative: true,
-		awaited: p.newCondition(message.PreferenceEvent, contest.Height, 0.5),
+		awaited: p.newCondition(message.PreferenceEvent, conflictSet.Height, 0.5),
 	})
 	return true
 }
@@ -266,17 +266,17 @@ func (p *Poller) getReserve(priority int) int {
 // startFirstRounds starts the pooled tests that can begin. It returns false if it waits for the budget.
 func (p *Poller) startFirstRounds() bool {
 	s := &p.schedule
-	var unstarted []*consensus.Contest
-	for i := range s.contests {
-		contest := &s.contests[i]
-		if awaitsVote := !contest.IsOwned && !contest.KnowsLock && !contest.HasVote && p.CanVote(contest.Height); awaitsVote {
+	var unstarted []*consensus.ConflictSet
+	for i := range s.conflictSets {
+		conflictSet := &s.conflictSets[i]
+		if awaitsVote := !conflictSet.IsOwned && !conflictSet.KnowsLock && !conflictSet.HasVote && p.CanVote(conflictSet.Height); awaitsVote {
 			continue
 		}
-		if !p.repeatEarlyRound(contest) {
+		if !p.repeatEarlyRound(conflictSet) {
 			return false
 		}
-		if !contest.HasFirstRound {
-			unstarted = append(unstarted, contest)
+		if !conflictSet.HasFirstRound {
+			unstarted = append(unstarted, conflictSet)
 		}
 	}
 	if len(unstarted) > 0 && !p.defersFirstRound(unstarted) {
@@ -288,10 +288,10 @@ func (p *Poller) startFirstRounds() bool {
 		unstarted = nil
 	}
 	p.startEarlyRound(unstarted)
-	for i := range slices.Backward(s.contests) {
-		if contest := &s.contests[i]; contest.UrgentHeight != 0 && (contest.HasFirstRound || contest.IsOwned) {
+	for i := range slices.Backward(s.conflictSets) {
+		if conflictSet := &s.conflictSets[i]; conflictSet.UrgentHeight != 0 && (conflictSet.HasFirstRound || conflictSet.IsOwned) {
 			if p.prefersSamples() {
-				p.startPoolingRound(contest)
+				p.startPoolingRound(conflictSet)
 			}
 			break
 		}
@@ -300,31 +300,31 @@ func (p *Poller) startFirstRounds() bool {
 }
 
 // getLockRoundTrips returns for how many round trips a peer may still have to wait for its lock.
-func getLockRoundTrips(contest *consensus.Contest) float64 {
-	if contest.IsOwned || contest.KnowsLock {
+func getLockRoundTrips(conflictSet *consensus.ConflictSet) float64 {
+	if conflictSet.IsOwned || conflictSet.KnowsLock {
 		return ownedLockRoundTrips
 	}
 	return 3
 }
 
 // startPoolingRound asks peers of this site for their tallies, once for each height, if the budget allows.
-func (p *Poller) startPoolingRound(contest *consensus.Contest) {
-	s, size, turn := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers, p.getTurn(contest)
+func (p *Poller) startPoolingRound(conflictSet *consensus.ConflictSet) {
+	s, size, turn := &p.schedule, p.step.Parameters.SampleSize+extraPoolingPeers, p.getTurn(conflictSet)
 	reserve := p.getReserve(2)
 	if turn.Stride > 1 {
 		reserve = p.getRoundSize() // Peers rely on the node's next turn.
 	}
-	if contest.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+reserve) {
+	if conflictSet.Height <= s.pooledHeight || p.getRoundSize() == p.peers.GetPopulationSize() || !s.budget.has(size+reserve) {
 		return
 	}
 	if largeSize := 2 * p.step.Parameters.SampleSize; s.budget.has(largeSize + size + reserve) {
 		size = largeSize
 	}
-	s.pooledHeight = contest.Height
+	s.pooledHeight = conflictSet.Height
 	slots := p.peers.DrawLocalTurn(size, turn)
 	// The yearly bound allows for one new test at each height for every k queries.
-	p.chain.AddLaterRound(slots, contest.Height, len(slots) >= p.step.Parameters.SampleSize)
-	p.sendRound(&round{slots: slots, awaited: p.newCondition(message.LockTallyEvent, contest.Height, getLockRoundTrips(contest)+0.75)})
+	p.chain.AddLaterRound(slots, conflictSet.Height, len(slots) >= p.step.Parameters.SampleSize)
+	p.sendRound(&round{slots: slots, awaited: p.newCondition(message.LockTallyEvent, conflictSet.Height, getLockRoundTrips(conflictSet)+0.75)})
 }
 
 // isDetectingFailures reports whether queries go unanswered while a block is due. Gossip then goes on
@@ -340,16 +340,16 @@ func (p *Poller) isDetectingFailures() bool {
 // startGossipRound spends the spare budget on a height that sampling will not decide, or has not in time.
 func (p *Poller) startGossipRound() {
 	s, requiredCount := &p.schedule, gossipSize+p.getReserve(2)
-	if len(s.contests) == 0 && !p.isDetectingFailures() || !p.peers.HasQuorum() {
+	if len(s.conflictSets) == 0 && !p.isDetectingFailures() || !p.peers.HasQuorum() {
 		return
 	}
 	interval := p.step.Timing.MinGossipInterval
 	if !s.usesGossip {
-		if requiredCount += p.getRoundSize(); len(s.contests) > 0 && !p.step.AwaitDeadline(p.getOverdueTime(&s.contests[0])) {
+		if requiredCount += p.getRoundSize(); len(s.conflictSets) > 0 && !p.step.AwaitDeadline(p.getOverdueTime(&s.conflictSets[0])) {
 			return
 		}
 		// In an overloaded network every height is overdue, and only a waiting client is worth the queries.
-		if len(s.contests) > 0 && s.contests[0].UrgentHeight == 0 && p.step.Parameters.Proposers == 1 {
+		if len(s.conflictSets) > 0 && s.conflictSets[0].UrgentHeight == 0 && p.step.Parameters.Proposers == 1 {
 			interval = p.step.Timing.MinPlainRoundInterval + p.getLoadDelay()
 		}
 	}

@@ -25,9 +25,9 @@ const (
 	maxFollowUps = 8
 )
 
-// getTurn returns who starts a first round in contest. It follows from the chain, so the members of a site agree on it.
-func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
-	stride := max(int(p.step.Timing.MaxTurnInterval/max(contest.ParentInterval, p.step.Timing.MaxTurnInterval/maxStride)), minStride)
+// getTurn returns who starts a first round in conflictSet. It follows from the chain, so the members of a site agree on it.
+func (p *Poller) getTurn(conflictSet *consensus.ConflictSet) peers.Turn {
+	stride := max(int(p.step.Timing.MaxTurnInterval/max(conflictSet.ParentInterval, p.step.Timing.MaxTurnInterval/maxStride)), minStride)
 	if p.schedule.countsInTree {
 		stride = min(stride, maxCountingStride)
 	}
@@ -37,39 +37,39 @@ func (p *Poller) getTurn(contest *consensus.Contest) peers.Turn {
 	for stride > 1 && !p.schedule.countsInTree && (p.peers.GetSiteSize() < stride*minTurnSize || p.step.Parameters.Proposers > 1) {
 		stride--
 	}
-	return peers.Turn{Height: contest.Height, Stride: uint64(stride)}
+	return peers.Turn{Height: conflictSet.Height, Stride: uint64(stride)}
 }
 
-// getStaggerLag returns by how many heights turns delay the test of contest, if no client waits for it: up to one
+// getStaggerLag returns by how many heights turns delay the test of conflictSet, if no client waits for it: up to one
 // stride for the own first round, and one for those of the pooled peers.
-func (p *Poller) getStaggerLag(contest *consensus.Contest) uint64 {
-	return 2 * (p.getTurn(contest).Stride - 1)
+func (p *Poller) getStaggerLag(conflictSet *consensus.ConflictSet) uint64 {
+	return 2 * (p.getTurn(conflictSet).Stride - 1)
 }
 
 // getMaxDeferral returns for how long turns may delay the pooling for the first undecided height.
 func (p *Poller) getMaxDeferral() time.Duration {
-	if len(p.schedule.contests) == 0 || !p.prefersSamples() {
+	if len(p.schedule.conflictSets) == 0 || !p.prefersSamples() {
 		return 0
 	}
-	return time.Duration(p.getStaggerLag(&p.schedule.contests[0])) * p.peers.GetBlockInterval()
+	return time.Duration(p.getStaggerLag(&p.schedule.conflictSets[0])) * p.peers.GetBlockInterval()
 }
 
 // defersFirstRound reports whether the first round in unstarted waits for the node's next turn.
-func (p *Poller) defersFirstRound(unstarted []*consensus.Contest) bool {
-	for _, contest := range unstarted {
-		if !contest.IsOwned || p.peers.HasTurn(p.getTurn(contest)) {
+func (p *Poller) defersFirstRound(unstarted []*consensus.ConflictSet) bool {
+	for _, conflictSet := range unstarted {
+		if !conflictSet.IsOwned || p.peers.HasTurn(p.getTurn(conflictSet)) {
 			return false
 		}
 	}
 	return !p.step.AwaitDeadline(p.getStreamEnd())
 }
 
-// startFirstRound starts the first round in contests. It also serves the heights since the last turn that were
+// startFirstRound starts the first round in conflictSets. It also serves the heights since the last turn that were
 // decided without one, since the peers that pool this turn need their tallies too.
-func (p *Poller) startFirstRound(r *round, contests []*consensus.Contest) peers.Draw {
-	last := contests[len(contests)-1]
+func (p *Poller) startFirstRound(r *round, conflictSets []*consensus.ConflictSet) peers.Draw {
+	last := conflictSets[len(conflictSets)-1]
 	firstHeight := last.Height - min(last.Height, p.getTurn(last).Stride) + 1
-	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), contests...))
+	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), conflictSets...))
 }
 
 // watchRound asks for a follow-up round once an answer to r is late, unless its sender's load explains that.

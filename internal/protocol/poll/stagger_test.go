@@ -94,7 +94,7 @@ func (s *stream) answerRound(round *sentRound, senders []chain.ValidatorID, tall
 	answer := message.Answer{Round: round.Round, Branch: message.Branch{FromHeight: round.FromHeight, Parent: s.blocks[round.FromHeight-1].Parent}}
 	for _, block := range s.blocks[round.FromHeight-1:] {
 		lock := snow.Choice{Child: block.ID}
-		answer.Branch.Stances = append(answer.Branch.Stances, snow.Stance{Preferred: block.ID, Vote: lock, Lock: lock, HighestLock: lock, LockTally: tally})
+		answer.Branch.VoteStates = append(answer.Branch.VoteStates, snow.VoteState{Preferred: block.ID, Vote: lock, Lock: lock, HighestLock: lock, LockTally: tally})
 	}
 	for _, sender := range senders {
 		s.poller.ReceiveAnswer(sender, &answer)
@@ -103,7 +103,7 @@ func (s *stream) answerRound(round *sentRound, senders []chain.ValidatorID, tall
 }
 
 func (s *stream) getOwnTally(height uint64) snow.Tally {
-	return s.Chain.BuildBranch(height, nil).Stances[0].LockTally
+	return s.Chain.BuildBranch(height, nil).VoteStates[0].LockTally
 }
 
 // startPoolingRound makes the tip urgent, and returns the round that asks for tallies.
@@ -120,7 +120,7 @@ var fullTally = snow.Tally{Size: 10, BackerCount: 10, PopulationSize: streamRost
 func TestOneEarlyDrawServesTheHeightsSinceTheLastTurn(t *testing.T) {
 	s := newStream(t)
 	first := s.runUntilEarlyRound()
-	require.Empty(t, first.Branch.Stances)
+	require.Empty(t, first.Branch.VoteStates)
 	s.lockBlock(streamInterval)
 	require.Empty(t, s.startRounds(), "the early round was the first round")
 	s.lockBlock(streamInterval)

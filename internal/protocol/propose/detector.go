@@ -164,7 +164,7 @@ func accumulateLateness(lateness, elapsed, overdueTime time.Duration, decay floa
 	return max(lateness-time.Duration(decay*float64(elapsed)), 0)
 }
 
-// updateLoadDelay measures what load adds to a block's way through this node, from its bytes and its verification. A sick proposer can stretch neither.
+// updateLoadDelay measures what load adds to a block's way through this node, from its bytes and its verification. A degraded proposer can stretch neither.
 func (p *Proposer) updateLoadDelay() {
 	d, tip, timing := &p.detector, p.chain.GetTip(), &p.step.Timing
 	d.loadDelay = time.Duration(float64(d.loadDelay) * math.Exp2(-float64(p.step.Now-d.updatedAt)/float64(timing.LoadHalfLife)))
@@ -194,7 +194,7 @@ func (p *Proposer) hasBacklog() bool {
 }
 
 // getDeliveryTimeout returns how long a block may take from the proposer to this node. It depends on neither
-// the block interval nor acknowledgements, which a sick proposer stretches.
+// the block interval nor acknowledgements, which a degraded proposer stretches.
 func (p *Proposer) getDeliveryTimeout() time.Duration {
 	return 2*p.peers.GetUsualRoundTrip() + p.step.Timing.TimeoutMargin + p.detector.loadDelay
 }
@@ -250,19 +250,19 @@ func (p *Proposer) getBlockDeadline() time.Duration {
 	return p.getBlockDueTime() + p.getDeliveryTimeout()
 }
 
-// isWatching reports whether the node probes the proposer. The first backups do so always. Those may be sick
-// too, so the others join them while the proposer is in doubt.
+// isWatching reports whether the node probes the proposer. The first backups do so always. Those may be degraded
+// too, so the others join them while the proposer is suspected.
 func (p *Proposer) isWatching() bool {
 	d, roles, tip := &p.detector, p.peers.GetRoles(), p.chain.GetTip()
 	if p.isRacing() || p.membership.GetMode() != membership.Running || p.peers.GetLossShare() > maxOwnLossShare {
 		return false
 	}
 	isBlockLate := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now > tip.ArrivedAt+p.peers.GetBlockInterval()+p.step.Timing.ProbeInterval/2
-	isInDoubt := isBlockLate || len(d.probes) > 0 || d.lateness > 0 || p.peers.HasMissedAck(d.incumbent)
-	return peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || isInDoubt && slices.ContainsFunc(roles.Backups, p.peers.IsSelf)
+	isSuspected := isBlockLate || len(d.probes) > 0 || d.lateness > 0 || p.peers.HasMissedAck(d.incumbent)
+	return peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || isSuspected && slices.ContainsFunc(roles.Backups, p.peers.IsSelf)
 }
 
-// probeProposer offers after a new block, and in each ProbeInterval under load or while the proposer is in doubt.
+// probeProposer offers after a new block, and in each ProbeInterval under load or while the proposer is suspected.
 func (p *Proposer) probeProposer() {
 	d, tip := &p.detector, p.chain.GetTip()
 	d.probes = slices.DeleteFunc(d.probes, func(sent probe) bool {
@@ -345,7 +345,7 @@ func (p *Proposer) getMaxLateness() time.Duration {
 // block, the relay may be at fault, so the fetch gets some time.
 func (p *Proposer) hasProposerFailed() bool {
 	maxLateness := p.getMaxLateness()
-	if p.fetcher.ExpectsBlock(p.chain.GetTip().Height + 1) {
+	if p.fetcher.ExpectsChild(p.chain.GetTip()) {
 		maxLateness += maxLateness / 2
 	}
 	return p.detector.lateness > maxLateness && p.isWatching() && p.isConnected()

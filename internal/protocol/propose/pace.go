@@ -20,7 +20,7 @@ const (
 	// The interval grows in proportion to the transfers a second, and reaches LoadedBlockInterval at loadedRate.
 	loadedRate = 50_000
 	// It also rises by intervalRise a block while over minFullShare of the validators have FullLoad, and does not fall while
-	// minHighShare have HighLoad. Both need minMediumShare with MediumLoad, so that a sick fifth alone delays nobody.
+	// minHighShare have HighLoad. Both need minMediumShare with MediumLoad, so that a degraded fifth alone delays nobody.
 	minMediumShare, minHighShare, minFullShare = 0.25, 0.08, 0.04
 	intervalRise, intervalFall                 = 4 * time.Millisecond, 2 * time.Millisecond
 )

@@ -104,7 +104,7 @@ func (p *Proposer) chooseParent() (parent *consensus.Node, isDue bool) {
 	rank, tip := p.peers.GetRoles().Rank, p.chain.GetTip()
 	if p.isRacing() && rank == 0 {
 		parent = p.chooseRacingParent()
-	} else if !p.chain.HasUncheckedChild(tip) && !p.fetcher.ExpectsBlock(tip.Height+1) {
+	} else if !p.chain.HasUncheckedChild(tip) && !p.fetcher.ExpectsChild(tip) {
 		parent = tip // A child that is on its way is not raced.
 	}
 	// A tip with a locked child is the tip only until that child has been fetched.

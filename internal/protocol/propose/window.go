@@ -20,7 +20,7 @@ const (
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
 	// The target time of a decision is unsaturatedFactor times longer while no machine has HighLoad. The factor falls to 0
-	// as the share of those that have rises to saturatedShare, so it passes 1 beyond a sick fifth.
+	// as the share of those that have rises to saturatedShare, so it passes 1 beyond a degraded fifth.
 	unsaturatedFactor, saturatedShare = 1.5, 0.75
 	// From deepRosterSize on, the relay has two more hops, which take Timing.DeepRelayTime for a large block without any queue.
 	deepRosterSize = 500

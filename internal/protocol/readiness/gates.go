@@ -1,5 +1,3 @@
-// Package readiness owns the gates that a starting node passes: its disk is not an old copy, it holds
-// enough blocks to vote, and it has accepted enough to serve reads.
 package readiness
 
 import (

@@ -57,3 +57,27 @@ func TestProposerReplacesTheOnlyRootItself(t *testing.T) {
 	require.True(t, found)
 	require.Equal(t, topology.Self, replacement.To)
 }
+
+// Each machine that has not been degraded is busy, and relays for several trees.
+func TestDegradedMachineGetsBlocksAndNoRange(t *testing.T) {
+	isDegraded := func(slot roster.Slot) bool { return slot%5 == 0 }
+	for memberCount := 10; memberCount <= 170; memberCount++ {
+		sites := newTestNetwork(memberCount, 1, 1, func(slot roster.Slot) (isLive, isBusy bool) { return !isDegraded(slot), true })
+		for index := range sites[0] {
+			sites[0][index].IsDegraded = !sites[0][index].Live
+		}
+		for tree := range TreeCount {
+			route := Route{Tree: tree, IsChunk: true, Origin: 1}
+			result := sites.spreadPiece(route)
+			require.Len(t, result.isReached, memberCount)
+			for sender, hops := range result.sentHops {
+				require.False(t, isDegraded(sender), "slot %d of %d relays in tree %d", sender, memberCount, tree)
+				if topology := (&Topology{Self: sender, LocalSite: sites[0]}); hops[0].Assignment.CoversSite() {
+					for hop, found := topology.Reassign(route, hops[0]); found && hop.To != sender; hop, found = topology.Reassign(route, hop) {
+						require.False(t, isDegraded(hop.To), "slot %d of %d replaces the root of tree %d", hop.To, memberCount, tree)
+					}
+				}
+			}
+		}
+	}
+}

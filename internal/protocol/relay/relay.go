@@ -32,7 +32,8 @@ const (
 )
 
 // The machine with the lowest sum of these costs becomes a delegate. Each tree has its own share of a part, or all would choose the same one.
-const loadedCost, otherTreeCost, secondRoleCost, busyCost = 1, 2, 3, 6
+// A degraded machine delays each block of its range by the delay of its link, so its cost exceeds any sum of the others.
+const loadedCost, otherTreeCost, secondRoleCost, busyCost, degradedCost = 1, 2, 3, 6, 100
 
 // Route selects the tree for one piece.
 type Route struct {
@@ -159,7 +160,7 @@ func (t *Topology) splitRange(route Route, assignment Assignment) [][]*machine {
 func (t *Topology) planPart(route Route, part []*machine) (hops []Hop) {
 	needsPiece := func(m *machine) bool { return m.isLive() && !m.holdsSlot(t.Self) && !m.holdsSlot(route.Origin) }
 	delegate := t.chooseDelegate(route, part, needsPiece)
-	if delegate != nil && len(part) > 1 {
+	if delegate != nil && len(part) > 1 && !delegate.isDegraded {
 		return []Hop{t.newHop(delegate, Assignment{First: part[0].slots[0], End: part[len(part)-1].slots[0] + 1})}
 	}
 	for _, leaf := range part {
@@ -226,6 +227,9 @@ func (t *Topology) Reassign(route Route, failed Hop) (replacement Hop, found boo
 	candidates := slices.DeleteFunc(slices.Clone(s.listRange(failed.Assignment)), func(m *machine) bool {
 		return !m.isLive() || slices.Contains(roots, m) || m.holdsSlot(route.Origin)
 	})
+	if healthy := slices.DeleteFunc(slices.Clone(candidates), func(m *machine) bool { return m.isDegraded }); len(healthy) > 0 {
+		candidates = healthy
+	}
 	if idle := slices.DeleteFunc(slices.Clone(candidates), func(m *machine) bool { return m.isBusy }); len(idle) >= minReplacementCount {
 		candidates = idle
 	}

@@ -135,6 +135,8 @@ func TestMachinesWithSpareCPURelayEvenIfMostHaveNone(t *testing.T) {
 		}
 	}
 	require.Less(t, 2*loadedCount, len(sentCounts))
+	const spareMachineCount = 1980 / 4 / 3
+	require.Greater(t, len(sentCounts)-loadedCount, spareMachineCount*95/100, "a loaded machine relays only once those with spare CPU all do")
 }
 
 func TestEachNodeKnowsTheStreamsThatChunksWillUse(t *testing.T) {

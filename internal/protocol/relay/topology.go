@@ -39,6 +39,8 @@ type machine struct {
 	// slots is in rising order. The first orders the machines, and stands for this one in a range.
 	slots, liveSlots []roster.Slot
 	isBusy, isLoaded bool
+	// isDegraded says that all of liveSlots are.
+	isDegraded bool
 	// rootCount is the number of trees of which it is a root.
 	rootCount int
 }
@@ -46,9 +48,12 @@ type machine struct {
 func (m *machine) isLive() bool { return len(m.liveSlots) > 0 }
 
 func (m *machine) getLoadCost() int {
-	if m.isBusy {
+	switch {
+	case m.isDegraded:
+		return degradedCost
+	case m.isBusy:
 		return busyCost
-	} else if m.isLoaded {
+	case m.isLoaded:
 		return loadedCost
 	}
 	return 0
@@ -90,7 +95,7 @@ func newSite(members []Member) *site {
 			continue
 		}
 		host := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.holdsSlot(member.Slot) })]
-		host.liveSlots, host.isBusy = append(host.liveSlots, member.Slot), host.isBusy || !host.isLive()
+		host.liveSlots, host.isDegraded = append(host.liveSlots, member.Slot), host.isDegraded || !host.isLive()
 	}
 	// The roots are spread evenly, and those of one tree are half of the site apart, since consecutive
 	// machines often fail together. A change of one machine moves few of them.

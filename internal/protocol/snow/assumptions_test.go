@@ -52,8 +52,8 @@ func TestSecondFirstRoundAtMostDoublesAFactorsMean(t *testing.T) {
 func (t *trial) spreadLock(seedCount int) map[roster.Slot]*Decision {
 	lock, lockers := Choice{1, testLock.Child}, map[roster.Slot]*Decision{}
 	decisions := make([]*Decision, t.populationSize)
-	observeStance := func(slot, sender roster.Slot, stance Stance) {
-		decisions[slot].Observe(sender, &stance)
+	observeVoteState := func(slot, sender roster.Slot, voteState VoteState) {
+		decisions[slot].Observe(sender, &voteState)
 		if _, newLock := decisions[slot].Advance(); newLock.IsSet() {
 			decisions[slot].ConfirmDurable(Locked, newLock)
 			lockers[slot] = decisions[slot]
@@ -63,14 +63,14 @@ func (t *trial) spreadLock(seedCount int) map[roster.Slot]*Decision {
 		decisions[slot] = NewDecision(&t.parameters, chain.Rules2)
 		decisions[slot].AddChild(lock.Child, 0, false)
 		if decisions[slot].AddFirstRound(t.drawSample()); int(slot) < seedCount {
-			observeStance(slot, slot, Stance{HighestLock: lock})
+			observeVoteState(slot, slot, VoteState{HighestLock: lock})
 		}
 	}
 	// The spread can die out, if nobody has drawn a locker.
 	for answerCount := 0; answerCount < 100*t.populationSize && len(lockers) < t.quorumSize-1; answerCount++ {
 		slot := roster.Slot(t.random.IntN(t.populationSize))
 		if sender := decisions[slot].test.first.Slots[t.random.IntN(t.sampleSize)]; lockers[sender] != nil {
-			observeStance(slot, sender, lockers[sender].GetStance())
+			observeVoteState(slot, sender, lockers[sender].GetVoteState())
 		}
 	}
 	// The worst case: every locker hears of all others.
@@ -93,7 +93,7 @@ func (t *trial) countPasses(lockers map[roster.Slot]*Decision) (passCount int) {
 			asker.AddLaterRound(drawn)
 			for _, slot := range drawn {
 				if lockers[slot] != nil {
-					asker.Observe(slot, new(lockers[slot].GetStance()))
+					asker.Observe(slot, new(lockers[slot].GetVoteState()))
 					asker.WeighEvidence(t.quorumSize, false)
 				}
 			}

@@ -116,20 +116,20 @@ func (d *Decision) GetPreference() chain.Hash {
 // GetHighestLock returns the highest lock that the validator knows of.
 func (d *Decision) GetHighestLock() Choice { return d.highestLock }
 
-// GetStance returns what the validator may report. Its sets are valid until d changes.
-func (d *Decision) GetStance() Stance {
-	stance := Stance{
+// GetVoteState returns what the validator may report. Its sets are valid until d changes.
+func (d *Decision) GetVoteState() VoteState {
+	voteState := VoteState{
 		Preferred: d.GetPreference(), Vote: d.durableVote, Lock: d.durableLock, HighestLock: d.highestLock, Rejected: d.rejectedChoice,
 		LockTally: d.test.first.CountBackers(d.claims.getBackers(Locked, d.durableLock)),
 		Lockers:   d.claims.getBackers(Locked, d.highestLock), Rejecters: d.claims.getBackers(rejected, d.rejectedChoice),
 	}
 	if d.durableVote.isAfter(d.highestLock) {
-		stance.Voters = d.claims.getBackers(Voted, d.durableVote)
+		voteState.Voters = d.claims.getBackers(Voted, d.durableVote)
 	}
 	if d.isRestored {
-		stance.LockTally = Tally{}
+		voteState.LockTally = Tally{}
 	}
-	return stance
+	return voteState
 }
 
 // GetDecided returns the child to accept once the parent is accepted, or zero. The validator may
@@ -177,20 +177,20 @@ func (d *Decision) awaitsSnowball() bool {
 	return d.parameters.Proposers > 1 && !d.vote.IsSet() && !d.highestLock.IsSet() && !d.snowball.isInformed
 }
 
-// Observe records the stance of the member in slot as soon as it is heard, in or out of a round.
-func (d *Decision) Observe(slot roster.Slot, stance *Stance) {
-	if stance.Accepted {
-		d.acceptedByPeer = stance.Preferred
+// Observe records the vote state of the member in slot as soon as it is heard, in or out of a round.
+func (d *Decision) Observe(slot roster.Slot, voteState *VoteState) {
+	if voteState.Accepted {
+		d.acceptedByPeer = voteState.Preferred
 	}
-	d.AddBackers(Locked, stance.HighestLock, stance.Lockers)
-	d.claims.addBacker(Locked, stance.Lock, slot)
-	d.test.observeTally(slot, stance.Lock, stance.LockTally)
+	d.AddBackers(Locked, voteState.HighestLock, voteState.Lockers)
+	d.claims.addBacker(Locked, voteState.Lock, slot)
+	d.test.observeTally(slot, voteState.Lock, voteState.LockTally)
 	d.test.hasChanged = d.test.hasChanged || slices.Contains(d.test.first.Slots, slot)
-	if d.AddBackers(Voted, stance.Vote, stance.Voters); stance.Vote.Ballot >= d.firstOpenBallot {
-		d.claims.addBacker(Voted, stance.Vote, slot)
+	if d.AddBackers(Voted, voteState.Vote, voteState.Voters); voteState.Vote.Ballot >= d.firstOpenBallot {
+		d.claims.addBacker(Voted, voteState.Vote, slot)
 	}
-	d.claims.addBacker(rejected, stance.Rejected, slot)
-	d.claims.addBackers(rejected, stance.Rejected, stance.Rejecters)
+	d.claims.addBacker(rejected, voteState.Rejected, slot)
+	d.claims.addBackers(rejected, voteState.Rejected, voteState.Rejecters)
 }
 
 // AddBackers records that somebody has voted or locked choice, and that the validators in backers durably have.
@@ -218,12 +218,12 @@ func (d *Decision) NoteSplit(leader Choice) {
 }
 
 // TallyPreferences counts one closed round whose sample represents the roster. answerCount of its
-// members answered, and opinions are those of the ones whose preferred chain includes this
+// members answered, and poll responses are those of the ones whose preferred chain includes this
 // parent. It reports whether this was the first round on rivals and none of them had over 60%.
 // The validator moves to a new ballot only if opensBallot.
-func (d *Decision) TallyPreferences(answerCount int, opinions []Opinion, opensBallot bool) (isNearEven bool) {
-	isNearEven = d.snowball.tallyMajority(opinions)
-	if opensBallot && d.shouldOpenBallot(answerCount, opinions) {
+func (d *Decision) TallyPreferences(answerCount int, pollResponses []PollResponse, opensBallot bool) (isNearEven bool) {
+	isNearEven = d.snowball.tallyMajority(pollResponses)
+	if opensBallot && d.shouldOpenBallot(answerCount, pollResponses) {
 		d.nextBallot = max(d.nextBallot, d.vote.Ballot+1)
 	}
 	return isNearEven
@@ -231,13 +231,15 @@ func (d *Decision) TallyPreferences(answerCount int, opinions []Opinion, opensBa
 
 // shouldOpenBallot reports whether the validator voted for a child that it and most others no
 // longer prefer, and most others have reached its ballot.
-func (d *Decision) shouldOpenBallot(answerCount int, opinions []Opinion) bool {
+func (d *Decision) shouldOpenBallot(answerCount int, pollResponses []PollResponse) bool {
 	preference := d.GetPreference()
 	if preference.IsZero() || preference == d.vote.Child || !d.vote.isAfter(d.lock) {
 		return false
 	}
-	inBallot := countOpinions(opinions, func(opinion Opinion) bool { return opinion.Vote.IsSet() && opinion.Vote.Ballot == d.vote.Ballot })
-	return 2*countPreferring(opinions, preference) > answerCount && 2*inBallot > answerCount
+	inBallot := countPollResponses(pollResponses, func(pollResponse PollResponse) bool {
+		return pollResponse.Vote.IsSet() && pollResponse.Vote.Ballot == d.vote.Ballot
+	})
+	return 2*countPreferring(pollResponses, preference) > answerCount && 2*inBallot > answerCount
 }
 
 // GetShortcut returns Counted or Adopted if such evidence would decide once WeighEvidence allows it, and otherwise 0.

@@ -16,7 +16,7 @@ func TestLeadingVoteIsFollowedOnlyUntilALaterBallot(t *testing.T) {
 		d.RestoreVote(Choice{ballot, rival})
 		d.AddChild(leader, 0, false)
 		d.AddChild(rival, 1, false)
-		d.Observe(0, &Stance{Vote: Choice{1, leader}, Voters: newSet(listSlots(0, quorumSize-1))})
+		d.Observe(0, &VoteState{Vote: Choice{1, leader}, Voters: newSet(listSlots(0, quorumSize-1))})
 		d.WeighEvidence(quorumSize, true)
 		require.Equal(t, expected, d.GetPreference(), "own vote in ballot %d", ballot)
 	}

@@ -37,7 +37,7 @@ func TestQuorumSizes(t *testing.T) {
 func TestExactEvidenceCountsEachMemberOnce(t *testing.T) {
 	decision := NewDecision(new(chain.DefaultParameters()), chain.Rules2)
 	for _, slot := range []roster.Slot{0, 0, 700} {
-		decision.Observe(slot, &Stance{Lock: testLock, HighestLock: testLock, Lockers: newSet([]roster.Slot{0, slot})})
+		decision.Observe(slot, &VoteState{Lock: testLock, HighestLock: testLock, Lockers: newSet([]roster.Slot{0, slot})})
 	}
 	require.Equal(t, Counted, decision.GetShortcut(2))
 	require.Zero(t, decision.GetShortcut(3))
@@ -96,7 +96,7 @@ func passesPooledTest(populationSize int, backerCount uint8, isDrawn bool) bool 
 		decision.AddLaterRound(listSlots(size, 2*size))
 	}
 	for _, slot := range listSlots(0, 2*size) {
-		decision.Observe(slot, &Stance{Lock: testLock, LockTally: Tally{Size: uint8(size), BackerCount: backerCount, PopulationSize: uint16(populationSize)}})
+		decision.Observe(slot, &VoteState{Lock: testLock, LockTally: Tally{Size: uint8(size), BackerCount: backerCount, PopulationSize: uint16(populationSize)}})
 	}
 	decision.WeighEvidence(GetQuorumSize(parameters.Theta, 2000), false)
 	_, basis := decision.GetDecided()
@@ -113,10 +113,10 @@ func TestTwoRoundsDecideInAHealthyNetwork(t *testing.T) {
 
 func TestValidatorHasOneFirstRound(t *testing.T) {
 	decision := newLockedDecision(new(chain.DefaultParameters()), false)
-	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: newSet(listSlots(0, 10))})
+	decision.Observe(0, &VoteState{HighestLock: testLock, Lockers: newSet(listSlots(0, 10))})
 	decision.AddFirstRound(Draw{Slots: listSlots(9, 12), PopulationSize: 100})
 	decision.AddFirstRound(Draw{Slots: listSlots(0, 3), PopulationSize: 100})
-	require.EqualValues(t, 1, decision.GetStance().LockTally.BackerCount)
+	require.EqualValues(t, 1, decision.GetVoteState().LockTally.BackerCount)
 }
 
 func TestCheckSafety(t *testing.T) {

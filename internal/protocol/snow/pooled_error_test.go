@@ -49,7 +49,7 @@ func (t *trial) drawSample() Draw {
 func (t *trial) startProcess(isRestarted bool) *Decision {
 	decision := newLockedDecision(&t.parameters, isRestarted)
 	decision.AddFirstRound(t.drawSample())
-	decision.Observe(0, &Stance{HighestLock: testLock, Lockers: t.lockers})
+	decision.Observe(0, &VoteState{HighestLock: testLock, Lockers: t.lockers})
 	return decision
 }
 
@@ -57,16 +57,16 @@ func (t *trial) startProcess(isRestarted bool) *Decision {
 // schedule favors the claim: every locker answers, and the asker also hears lockers that it did not draw.
 func (t *trial) runAsker() bool {
 	const roundCount = 4
-	asker, stances := t.startProcess(false), map[roster.Slot]Stance{}
+	asker, voteStates := t.startProcess(false), map[roster.Slot]VoteState{}
 	for range roundCount {
 		drawn := t.drawSample().Slots
 		asker.AddLaterRound(drawn)
 		for _, slot := range append(drawn, t.drawSample().Slots...) {
 			for process := 0; process < t.processCount && t.lockers.Contains(slot); process++ {
-				if _, isRunning := stances[slot]; !isRunning || process > 0 {
-					stances[slot] = t.startProcess(process > 0).GetStance()
+				if _, isRunning := voteStates[slot]; !isRunning || process > 0 {
+					voteStates[slot] = t.startProcess(process > 0).GetVoteState()
 				}
-				asker.Observe(slot, new(stances[slot]))
+				asker.Observe(slot, new(voteStates[slot]))
 				asker.WeighEvidence(t.quorumSize, false)
 			}
 		}

@@ -1,9 +1,3 @@
-// Package snow decides between the children of one block.
-//
-// A Decision holds one validator's preference, vote and lock for one parent, and the evidence that
-// a quorum backs a vote or a lock. The caller draws the samples, makes votes and locks durable before
-// they are reported, and accepts in height order. Nothing here reads a clock or is safe for
-// concurrent use. docs/consensus.md has the argument.
 package snow
 
 // MinRosterSizeWithSlack is the least roster whose quorums tolerate a validator that has forgotten its votes.

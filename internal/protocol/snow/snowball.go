@@ -12,8 +12,8 @@ import (
 // during a long partition is overturned in four rounds.
 const maxLead = 3
 
-// Opinion is the part of a Stance that Snowball counts.
-type Opinion struct {
+// PollResponse is the part of a VoteState that Snowball counts.
+type PollResponse struct {
 	Preferred chain.Hash
 	Vote      Choice
 }
@@ -76,14 +76,14 @@ func (s *snowball) addWin(winner *child) {
 	}
 }
 
-// tallyMajority gives the round to the child that most opinions prefer or, if there is none, to the
+// tallyMajority gives the round to the child that most poll responses prefer or, if there is none, to the
 // best-ranked that any prefers. It reports whether this was the first round and a near-even split.
-func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
+func (s *snowball) tallyMajority(pollResponses []PollResponse) (isNearEven bool) {
 	var winner *child
-	total := len(opinions) - countPreferring(opinions, chain.Hash{})
+	total := len(pollResponses) - countPreferring(pollResponses, chain.Hash{})
 	greatestCount := 0
 	for i := range s.children {
-		count := countPreferring(opinions, s.children[i].id)
+		count := countPreferring(pollResponses, s.children[i].id)
 		if greatestCount = max(greatestCount, count); 2*count > total || winner == nil && count > 0 {
 			winner = &s.children[i]
 		}
@@ -99,13 +99,13 @@ func (s *snowball) tallyMajority(opinions []Opinion) (isNearEven bool) {
 	return isNearEven
 }
 
-func countPreferring(opinions []Opinion, id chain.Hash) int {
-	return countOpinions(opinions, func(opinion Opinion) bool { return opinion.Preferred == id })
+func countPreferring(pollResponses []PollResponse, id chain.Hash) int {
+	return countPollResponses(pollResponses, func(pollResponse PollResponse) bool { return pollResponse.Preferred == id })
 }
 
-func countOpinions(opinions []Opinion, matches func(Opinion) bool) (count int) {
-	for _, opinion := range opinions {
-		if matches(opinion) {
+func countPollResponses(pollResponses []PollResponse, matches func(PollResponse) bool) (count int) {
+	for _, pollResponse := range pollResponses {
+		if matches(pollResponse) {
 			count++
 		}
 	}

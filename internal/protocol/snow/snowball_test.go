@@ -13,11 +13,11 @@ func TestChildThatArrivesAfterALongPartitionIsPreferredInFourRounds(t *testing.T
 	var s snowball
 	s.addChild(own, 1)
 	for range 1000 {
-		s.tallyMajority([]Opinion{{Preferred: own}})
+		s.tallyMajority([]PollResponse{{Preferred: own}})
 	}
 	s.addChild(better, 0)
 	for range maxLead + 1 {
-		s.tallyMajority([]Opinion{{Preferred: own}, {Preferred: better}})
+		s.tallyMajority([]PollResponse{{Preferred: own}, {Preferred: better}})
 	}
 	if s.preferred != better {
 		t.Errorf("the children are %+v, expected the better-ranked one to be preferred after an even split", s.children)
@@ -32,7 +32,7 @@ func TestFirstVoteOfARaceFollowsOneRoundEvenIfThatIsEven(t *testing.T) {
 	decision.AddChild(better, 1, false)
 	vote, _ := decision.Advance()
 	require.Zero(t, vote)
-	decision.TallyPreferences(2, []Opinion{{Preferred: better}, {Preferred: worse}}, true)
+	decision.TallyPreferences(2, []PollResponse{{Preferred: better}, {Preferred: worse}}, true)
 	vote, _ = decision.Advance()
 	require.Equal(t, Choice{1, better}, vote)
 }

@@ -74,15 +74,15 @@ func (t *staggeredTrial) startSampler(isRestarted bool) *Decision {
 }
 
 // listReports returns what the processes of one sampler report, one after another.
-func (t *staggeredTrial) listReports() (stances []Stance) {
+func (t *staggeredTrial) listReports() (voteStates []VoteState) {
 	for process := range t.processCount {
-		stances = append(stances, t.startSampler(process > 0).GetStance())
+		voteStates = append(voteStates, t.startSampler(process > 0).GetVoteState())
 	}
-	return stances
+	return voteStates
 }
 
 // listCandidates returns the peers whose turn it is, in the order in which the asker pools them.
-func (t *staggeredTrial) listCandidates(getReports func(roster.Slot) []Stance) (candidates []roster.Slot) {
+func (t *staggeredTrial) listCandidates(getReports func(roster.Slot) []VoteState) (candidates []roster.Slot) {
 	getBackerCount := func(slot roster.Slot) int { return int(getReports(slot)[0].LockTally.BackerCount) }
 	for _, slot := range listSlots(1, t.siteSize) {
 		if t.broken == takesTurnAfterDraw && getBackerCount(slot) >= t.sampleSize-1 || t.broken != takesTurnAfterDraw && slot%staggeredTrialStride == 0 {
@@ -99,8 +99,8 @@ func (t *staggeredTrial) listCandidates(getReports func(roster.Slot) []Stance) (
 // runAsker reports whether the test of the validator in slot 0 passes at any of its looks, which follow every answer.
 func (t *staggeredTrial) runAsker() bool {
 	asker := t.startSampler(false)
-	reports := map[roster.Slot][]Stance{0: {asker.GetStance()}}
-	getReports := func(slot roster.Slot) []Stance {
+	reports := map[roster.Slot][]VoteState{0: {asker.GetVoteState()}}
+	getReports := func(slot roster.Slot) []VoteState {
 		if reports[slot] == nil {
 			reports[slot] = t.listReports()
 		}
@@ -116,8 +116,8 @@ func (t *staggeredTrial) runAsker() bool {
 		pooled := listSlots(firstSlot, firstSlot+copyCount*len(senders))
 		asker.AddLaterRound(pooled)
 		for index, slot := range pooled {
-			for _, stance := range getReports(senders[index/copyCount]) {
-				asker.Observe(slot, &Stance{Lock: stance.Lock, LockTally: stance.LockTally})
+			for _, voteState := range getReports(senders[index/copyCount]) {
+				asker.Observe(slot, &VoteState{Lock: voteState.Lock, LockTally: voteState.LockTally})
 				asker.WeighEvidence(t.quorumSize, false)
 			}
 		}

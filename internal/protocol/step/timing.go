@@ -22,7 +22,8 @@ type Timing struct {
 	// one, up to MaxPenalty. MinRacingPenalty outlasts the next height of a race, which would otherwise time out too.
 	MinPenalty, MinRacingPenalty, MaxPenalty time.Duration
 	// A node whose every round trip exceeds DegradedRoundTrip is degraded.
-	DegradedRoundTrip time.Duration
+	// Routes avoid a peer for SlowLinkPenalty after an acknowledgement that took that much longer than the others'.
+	DegradedRoundTrip, SlowLinkPenalty time.Duration
 	// A few changes of who is live wait up to RebuildTimePerSlot for each slot of the roster.
 	RebuildTimePerSlot time.Duration
 
@@ -118,7 +119,7 @@ func DefaultTiming() Timing {
 		TimeoutMargin: 20 * time.Millisecond,
 		AckHalfLife:   2 * time.Second,
 		MinPenalty:    100 * time.Millisecond, MinRacingPenalty: 800 * time.Millisecond, MaxPenalty: 3200 * time.Millisecond,
-		DegradedRoundTrip: 150 * time.Millisecond, RebuildTimePerSlot: 250 * time.Microsecond,
+		DegradedRoundTrip: 150 * time.Millisecond, SlowLinkPenalty: time.Second, RebuildTimePerSlot: 250 * time.Microsecond,
 
 		ProbeInterval: 100 * time.Millisecond, OfferLifetime: 300 * time.Millisecond,
 		MaxLateness:    200 * time.Millisecond,

@@ -3,7 +3,6 @@ package history_test
 import (
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,43 +69,19 @@ func TestHistoryOnItsOwnFileSystem(t *testing.T) {
 	})
 }
 
-// dropRecorder records the last DropCache of each file.
-type dropRecorder struct {
-	*vfs.Memory
-	lengths *sync.Map
-}
-
-type recordedFile struct {
-	vfs.File
-	recordDrop func(length int64)
-}
-
-func (r dropRecorder) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
-	file, err := r.Memory.Open(path, mode)
-	if err != nil {
-		return nil, err
-	}
-	return recordedFile{file, func(length int64) { r.lengths.Store(path, length) }}, nil
-}
-
-func (f recordedFile) DropCache(length int64) { f.recordDrop(length) }
-
 func TestOnlyTheNewestBlocksOfAValidatorStayInThePageCache(t *testing.T) {
 	for _, isArchive := range []bool{false, true} {
-		files, random := dropRecorder{vfs.NewMemory(), new(sync.Map)}, rand.New(rand.NewPCG(1, 1))
+		files, random := &storetest.DropRecorder{Memory: vfs.NewMemory()}, rand.New(rand.NewPCG(1, 1))
 		storetest.UseStore(t, store.Options{Files: files, Archive: isArchive, RetentionBytes: 64 << 20}, func(dataStore *store.Store) {
 			var parent chain.Hash
-			var writtenBytes, droppedBytes int64
+			var writtenBytes int64
 			for height := uint64(1); writtenBytes < 28<<20; height++ {
 				block := storetest.BuildBlock(random, height, parent, 4000)
 				require.NoError(t, dataStore.History.Append(block))
 				parent, writtenBytes = block.ID, writtenBytes+int64(len(block.Bytes()))
 			}
 			require.NoError(t, dataStore.History.Sync())
-			for _, length := range files.lengths.Range {
-				droppedBytes += length.(int64)
-			}
-			require.InDelta(t, map[bool]int{false: 12 << 20, true: 0}[isArchive], droppedBytes, 1<<20)
+			require.InDelta(t, map[bool]int{false: 12 << 20, true: 0}[isArchive], files.CountDroppedBytes(), 1<<20)
 		})
 	}
 }

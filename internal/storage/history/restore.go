@@ -64,6 +64,15 @@ func (h *History) RestoreQuarantined(maxHeight uint64) error {
 	return err
 }
 
+// MayBackfillFromQuarantine reports whether a quarantined file may hold a block of ListBackfillRanges.
+func (h *History) MayBackfillFromQuarantine() bool {
+	gaps := interval.Merge(h.ListBackfillRanges())
+	sources, _ := h.listQuarantined() // An unreadable quarantine restores nothing.
+	return slices.ContainsFunc(sources, func(source *quarantinedFile) bool {
+		return len(interval.Intersect(gaps, []interval.Range{source.heights})) > 0
+	})
+}
+
 // BackfillFromQuarantine fills ListBackfillRanges with the proven blocks of quarantined files, while canContinue
 // returns true. It changes none of those files. Only one call may run at a time.
 func (h *History) BackfillFromQuarantine(canContinue func() bool) error {

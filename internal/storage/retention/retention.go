@@ -1,7 +1,3 @@
-// Package retention decides which blocks a node may delete, and which node becomes an archive.
-//
-// Its functions are pure. Their evidence is the chain's archive set and the replies that peers gave in the
-// caller's current round. No earlier report counts, because it would outlive the disk that it describes.
 package retention
 
 import (

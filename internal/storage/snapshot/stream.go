@@ -12,6 +12,7 @@ import (
 )
 
 // syncChunkCount is the number of chunks between syncs. One sync of a whole state would delay the log's on the same disk.
+// Each sync frees its pages for the next chunks, since a virtual machine pays ten times as much for a page that has been free for long.
 const syncChunkCount = 4
 
 // Source calls read with an encoded state, of which it holds one checked chunk in memory. If the
@@ -90,6 +91,7 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 		_, err = w.file.WriteAt(w.chunk, offset)
 		if w.nextIndex, w.chunk = w.nextIndex+1, w.chunk[:0]; err == nil && w.nextIndex%syncChunkCount == 0 {
 			err = w.file.Sync()
+			w.file.DropCache(offset + length)
 		}
 		if err != nil {
 			return 0, err

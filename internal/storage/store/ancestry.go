@@ -86,12 +86,3 @@ func (d *DiskAncestry) FindParentID(height uint64, blockID chain.Hash) (chain.Ha
 func (d *DiskAncestry) ListProvenRanges(head *ancestry.Accumulator, evidence ...ancestry.Evidence) []interval.Range {
 	return d.history.ListProvenRanges(head, append([]ancestry.Evidence{d}, evidence...)...)
 }
-
-// ProveHistory limits s.History to the ancestors of the directory's accepted head, as its node would.
-func (s *Store) ProveHistory(genesis *chain.Genesis) error {
-	disk, err := ReadAncestry(s.directory, genesis)
-	if err != nil {
-		return err
-	}
-	return s.History.SetAccumulator(disk.Accumulator, disk)
-}

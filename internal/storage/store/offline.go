@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
@@ -31,6 +33,15 @@ func ReadHead(dataDirectory string) (height uint64, blockID chain.Hash, err erro
 		}
 	})
 	return height, blockID, err
+}
+
+// ListLoggedRanges returns the heights of the blocks that wal.ReadAcceptedHeaders finds, in ascending order.
+// The history lacks the last ones after a power loss, or if the node exited before it executed them.
+func ListLoggedRanges(dataDirectory string) ([]interval.Range, error) {
+	blocks, err := wal.ReadAcceptedHeaders(dataDirectory)
+	return interval.Merge(collections.Map(blocks, func(block *chain.Block) interval.Range {
+		return interval.Range{First: block.Height, Last: block.Height}
+	})), err
 }
 
 // ReadAcceptedHeader returns the header of the accepted block at height from a node's history, or from

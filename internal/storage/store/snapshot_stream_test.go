@@ -76,3 +76,11 @@ func TestDamageOutranksTheErrorOfAStreamsReader(t *testing.T) {
 		require.Empty(t, dataStore.Snapshots.List())
 	})
 }
+
+func TestOnlyTheLastChunksOfASnapshotStayInThePageCache(t *testing.T) {
+	files, data := &storetest.DropRecorder{Memory: vfs.NewMemory()}, make([]byte, 9*chain.SnapshotChunkSize)
+	storetest.UseStore(t, storetest.NewTestOptions(files), func(dataStore *store.Store) {
+		require.NoError(t, dataStore.WriteSnapshot(newEncoder(len(data), data)))
+		require.InDelta(t, 8*chain.SnapshotChunkSize, files.CountDroppedBytes(), vfs.PageSize)
+	})
+}

@@ -1,27 +1,3 @@
-// Package store keeps a validator's data directory: its key, log, snapshots and history.
-//
-//	lock                                   held by the one open Store
-//	origin                                 its own file ID, by which a copy of the directory is recognized
-//	log/identity                           the ValidatorID; valid only beside log segments
-//	log/NUMBER-BASEHEIGHT.log              one frame for each Commit, and an empty marker frame once it is closed
-//	log/NUMBER.spare                       a pruned segment, which a later one overwrites
-//	log/end                                the log's length and last page, as of SyncLogEnd
-//	snapshots/HEIGHT.snapshot, .partial    a manifest frame, then the encoded state
-//	history/HEIGHT.DIRECTION.open          one frame for each accepted block, from HEIGHT up or down
-//	history/HEIGHT.DIRECTION.sealed        the same, then a table frame, the nonce index, length(8)
-//	history/HEIGHT.DIRECTION.damaged       either of them, while its intact blocks are being copied
-//	history/checked                        the heights of version 1 whose outcomes are proven
-//	history/HEIGHT.ascending.stub          the headers of blocks that are in the history stores
-//	history/stores, cache                  those stores' URLs, and the blocks last read from them
-//	index/                                 an archive's index of accounts and nonces
-//	quarantine/                            damaged files, which only an operator deletes
-//
-// Options.MarkDirectory holds the high-water mark of each key's log, which exposes an old disk, and the
-// file receipts, with one frame for each member, which exposes the old disks of peers.
-//
-// Whatever Log.Commit, History.Sync or SaveSnapshot acknowledges survives a power loss, provided
-// that the disk honors fsync and that a write leaves the other bytes of its sector intact.
-// All methods but Close are safe for concurrent use.
 package store
 
 import (

@@ -73,11 +73,11 @@ func readSnapshot[T any](r Reader, height uint64, decode func(*chain.Genesis, io
 }
 
 // WriteSnapshot stores state. wrapOutput, unless it is nil, may pace the writes.
-func WriteSnapshot(target *store.Store, state *execution.State, wrapOutput func(io.Writer) io.Writer) (size int64, err error) {
+func WriteSnapshot(target *store.Store, state *execution.State, wrapOutput func(output io.Writer, size int64) io.Writer) (size int64, err error) {
 	size, write := state.NewEncoder()
 	return size, target.WriteSnapshot(snapshot.Encoder{Height: state.Height, BlockID: state.BlockID, Size: size, Write: func(output io.Writer) error {
 		if wrapOutput != nil {
-			output = wrapOutput(output)
+			output = wrapOutput(output, size)
 		}
 		return write(output)
 	}})

@@ -88,7 +88,7 @@ func TestDamageBeyondTheLastPageCostsTheKey(t *testing.T) {
 	disk.expectNewKey("was synced up to offset", 10)
 }
 
-func TestTornCommitAfterTheLogEndRaisesNoDoubt(t *testing.T) {
+func TestTornCommitAfterTheLogEndLeavesTheLogVerified(t *testing.T) {
 	disk := newMarkedDisk(t)
 	end := frame.Position{FileNumber: 1, Offset: disk.loseUnsyncedData(true)}
 	torn := frame.Finish(append(frame.Begin(nil), "records"...), frame.Data, end, end.Offset)

@@ -25,7 +25,7 @@ func (d *markedDisk) tearFrame(tearOffset int64, syncsLogEnd bool) (writtenLengt
 	return lastPageOffset + tearOffset
 }
 
-func TestTornFrameWithoutALogEndRaisesNoDoubt(t *testing.T) {
+func TestTornFrameWithoutALogEndLeavesTheLogVerified(t *testing.T) {
 	for _, tearOffset := range []int64{-vfs.PageSize, -wal.MinSectorSize, wal.MinSectorSize} {
 		t.Run(strconv.FormatInt(tearOffset, 10), func(t *testing.T) {
 			disk := newMarkedDisk(t)
@@ -35,13 +35,13 @@ func TestTornFrameWithoutALogEndRaisesNoDoubt(t *testing.T) {
 	}
 }
 
-func TestFrameThatAFullDiskCutShortRaisesNoDoubt(t *testing.T) {
+func TestFrameThatAFullDiskCutShortLeavesTheLogVerified(t *testing.T) {
 	disk := newMarkedDisk(t)
 	require.NoError(t, os.Truncate(disk.getLogPath(), disk.tearFrame(0, false)))
 	disk.expectUnverified(false)
 }
 
-func TestFrameTornAtItsLastPageRaisesNoDoubt(t *testing.T) {
+func TestFrameTornAtItsLastPageLeavesTheLogVerified(t *testing.T) {
 	disk := newMarkedDisk(t)
 	disk.tearFrame(0, true)
 	disk.expectUnverified(false)

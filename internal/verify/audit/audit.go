@@ -1,19 +1,3 @@
-// Package audit checks a network against its five promises, from the outside.
-//
-// It shares no logic with the validator. Its evidence is what clients sent and got back, the nodes'
-// HTTP answers, the last block in the data directory of a node that does not serve, and the faults
-// in events.jsonl. It reads one reference chain, replays that in its own model ledger, and compares
-// everything else with it:
-//
-//	P1  durability.go  every final answer is in the chain, at its height, and does not change
-//	P2  agreement.go   every node's chain is a prefix of the reference, and its outcomes are right
-//	P3  latency.go     conflict-free transfers take at most 2 s while 80% are up and connected
-//	P4  partition.go   a side without a quorum accepts nothing new, and resumes after healing
-//	P5  freshness.go   a read covers everything acknowledged before its node started
-//
-// Where the time of a fault or the size of the roster is uncertain, a late transfer is neither a
-// violation nor exempt, and the verdict is unchecked. Evidence that grows with time is kept in temporary files.
-// docs/audit.md describes each check and its limits.
 package audit
 
 import (

@@ -20,7 +20,7 @@ var promiseTitles = [promiseCount]string{
 }
 
 // check is one way in which a promise can be violated or lack evidence. Its name appears in
-// finding.Finding.Check, and docs/audit.md describes it.
+// finding.Finding.Check, and the package comment describes it.
 type check struct {
 	promise promiseIndex
 	name    string

@@ -23,6 +23,7 @@ import (
 	"rowena.example/snownet/internal/cli"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -119,7 +120,7 @@ func TestCorrectNodePassesAndKeepsItsBalances(t *testing.T) {
 		require.Equal(t, "1099511627776", text, "account %d", index)
 	}
 
-	_, err = cluster.Stop(t.Context(), network, plan.Selector{All: true})
+	_, err = cluster.Fault(t.Context(), network, cluster.FaultOptions{Action: host.Stop, Selector: plan.Selector{All: true}})
 	require.NoError(t, err)
 	_, exitStatus = runCheckCommand(t, network)
 	require.Equal(t, 3, exitStatus, "a stopped network")

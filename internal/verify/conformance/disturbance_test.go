@@ -22,6 +22,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/cluster"
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
@@ -131,7 +132,7 @@ func TestUnavailableHistoryFailsOnlyWhileArchiveServes(t *testing.T) {
 		}
 	})
 	require.Equal(t, finding.Fail, suite.RunNamedCheck(t.Context(), "history", proxy, 0).Verdict)
-	_, err = cluster.Stop(t.Context(), network, plan.Selector{Names: []string{"n2"}})
+	_, err = cluster.Fault(t.Context(), network, cluster.FaultOptions{Action: host.Stop, Selector: plan.Selector{Names: []string{"n2"}}})
 	require.NoError(t, err)
 	result := suite.RunNamedCheck(t.Context(), "history", proxy, 0)
 	require.Equal(t, finding.Unchecked, result.Verdict, result.Message)

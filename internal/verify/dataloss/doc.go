@@ -7,5 +7,6 @@
 //  4. After the faults end, the documented remedies bring the network back.
 //
 // The checker builds its own block tree from the nodes' files. It shares only the decoders of frames
-// and blocks with the product. docs/fault-tests.md describes the operations and the flags.
+// and blocks with the product. The flags -seed, -seeds and -steps select other runs, -artifacts keeps
+// a failed seed's disks and logs, and -binary tests another build.
 package dataloss

@@ -1,6 +1,7 @@
 package dataloss
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"testing"
 
@@ -58,6 +59,26 @@ func TestCheckerRefusesFalsifiedExchanges(t *testing.T) {
 			test.falsify(&e)
 			require.ErrorIs(t, f.checkExchange(e), test.expected)
 		})
+	}
+}
+
+// The disks supply the blocks in any order, so a search may precede the arrival of an ancestor.
+func TestAncestorSearchEqualsAWalkOverTheParents(t *testing.T) {
+	random, tree := rand.New(rand.NewPCG(1, 1)), newBlockTree(chain.Hash{1})
+	blocks := []*chain.Block{{ID: tree.genesis.id}}
+	for index := range 300 {
+		parent := blocks[max(0, index-random.IntN(3))]
+		blocks = append(blocks, chain.NewBlock(chain.Header{Rules: chain.Rules2, Height: parent.Height + 1, Parent: parent.ID, Epoch: uint32(index)}, nil, nil))
+	}
+	for _, index := range random.Perm(len(blocks)) {
+		tree.addBlock(blocks[index])
+		for _, head := range tree.blocks {
+			height, expected := random.Uint64N(head.height+2), head
+			for expected != nil && expected.height != height {
+				expected = tree.blocks[expected.parentID]
+			}
+			require.Same(t, expected, tree.findAncestor(head, height))
+		}
 	}
 }
 

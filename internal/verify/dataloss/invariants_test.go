@@ -111,6 +111,7 @@ func (r *run) verifyAnswers() {
 	for _, earlier := range sample {
 		queries = append(queries, query{kind: lookUp, payment: earlier.payment, position: earlier.position}, query{kind: readBalance, payment: earlier.payment, position: earlier.position})
 	}
+	r.logf("verify %d answers", len(queries))
 	for _, sent := range queries {
 		r.waitUntil(func() error {
 			e := r.clients.sendQuery(r.ctx, r.clients.drawNode(), sent)
@@ -122,5 +123,6 @@ func (r *run) verifyAnswers() {
 			return fmt.Errorf("no definite reply: %s", e)
 		})
 	}
+	r.logf("every query has a definite reply")
 	r.checkInvariants()
 }

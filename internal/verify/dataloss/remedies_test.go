@@ -79,30 +79,39 @@ func (r *run) resyncDiverged(nodes []nodeStatus) {
 	}
 }
 
-// discardMissingHeights follows "Lost blocks" in docs/archives.md. It discards no height while a history
-// has its block, so that repairNetwork fails unless the network serves that block again.
+// discardMissingHeights follows "Lost blocks" in docs/archives.md. It discards no height while a history has its
+// block, or the log of a drained node above its snapshot, so that repairNetwork fails unless the network serves that block again.
 func (r *run) discardMissingHeights() {
 	if !r.tryCommand("up --timeout %s", 3*commandTimeout).isSuccess {
 		return
 	}
 	status, head := r.getStatus(), r.getHeadBlock()
 	readableNodes := listNames(filterNodes(status.Nodes, nodeStatus.isReadable))
+	drainedNodes := listNames(filterNodes(status.Nodes, func(node nodeStatus) bool { return node.isReadable() && !node.isPresent() }))
 	for _, missing := range status.MissingHeights {
 		for height := missing.First; height <= missing.Last; height++ {
 			for _, held := range r.baseline[r.checker.findAncestor(head, height)] {
-				if held.location == inHistory && slices.Contains(readableNodes, held.node) {
-					r.logf("heights %v are called missing, but the history of %s has block %d", missing, held.node, height)
+				if held.location == inHistory && slices.Contains(readableNodes, held.node) || held.location == inLog && held.isAccepted && slices.Contains(drainedNodes, held.node) {
+					r.logf("heights %v are called missing, but the %s of %s has block %d", missing, held.location, held.node, height)
 					r.sleep(evidenceLifetime)
 					return
 				}
 			}
 		}
 		r.checker.discarded = interval.Merge(r.checker.discarded, []interval.Range{interval.Range(missing)})
-		if r.tryCommand("discard %d-%d --timeout %s", missing.First, missing.Last, commandTimeout).isSuccess {
+		result := r.tryCommand("discard %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
+		if !result.isSuccess && loggedBlocksPattern.Match(result.stderr) {
+			r.counts["discard --force"]++
+			result = r.tryCommand("discard --force %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
+		}
+		if result.isSuccess {
 			r.counts["discards"]++
 		}
 	}
 }
+
+// loggedBlocksPattern matches the refusals of `discard` for blocks that a log has, and that `up` has not restored.
+var loggedBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snapshot leads to the logged block`)
 
 // branchPattern matches a branch that a refusal of `recover` offers for --keep.
 var branchPattern = regexp.MustCompile(`(?m)^  ([0-9a-f]{64})  height [^(\n]*$`)

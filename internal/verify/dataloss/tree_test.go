@@ -10,6 +10,8 @@ type block struct {
 	position
 	parentID chain.Hash
 	payments []chain.Payment
+	// skipTarget caches the ancestor whose height is this block's without its lowest set bit.
+	skipTarget *block
 }
 
 // nonceUse is the payment at an index of a block.
@@ -43,10 +45,22 @@ func (t *blockTree) addBlock(decoded *chain.Block) *block {
 	return added
 }
 
-// findAncestor returns the block at height in the chain of head, or nil.
+// findAncestor returns the block at height in the chain of head, or nil. It takes a polylogarithmic
+// number of steps, since a checker whose cost per exchange grows with the height falls behind the load.
 func (t *blockTree) findAncestor(head *block, height uint64) *block {
+	if head != nil && head.height < height {
+		return nil
+	}
 	for head != nil && head.height != height {
-		head = t.blocks[head.parentID]
+		skipHeight := head.height & (head.height - 1)
+		if skipHeight < height {
+			head = t.blocks[head.parentID]
+			continue
+		}
+		if head.skipTarget == nil {
+			head.skipTarget = t.findAncestor(t.blocks[head.parentID], skipHeight)
+		}
+		head = head.skipTarget
 	}
 	return head
 }

@@ -15,7 +15,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/ledgerclient"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // generateKeyFile returns the path of a new secret key, and its public key.
@@ -125,23 +124,54 @@ func TestCommandsUseKeysThatTheDirectoryNeverHad(t *testing.T) {
 	checkAudit(restored.startCommand("audit"), "P2")
 }
 
+// One index has a different owner on the original chain and on each of two restores of one backup.
 func TestTransferDoesNotPayTheNextOwnerOfADroppedIndex(t *testing.T) {
 	t.Parallel()
-	original, restored, backupPath := newNetwork(t), newNetwork(t), filepath.Join(t.TempDir(), "backup")
-	openAccount := func(n *testNetwork) uint32 {
+	const index, amount = 10, 5
+	networks, backupPath := []*testNetwork{newNetwork(t), newNetwork(t), newNetwork(t)}, filepath.Join(t.TempDir(), "backup")
+	networks[0].runCommand("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	networks[0].runCommand("backup %s", backupPath)
+	var keys []string
+	for _, n := range networks {
+		if n != networks[0] {
+			n.runCommand("restore %s --nodes 1", backupPath)
+		}
 		_, key := n.generateKeyFile("customer.key")
-		return decodeOutput[ledgerclient.Receipt](n.runCommand("account open --from 0 --public-key %s", key)).Account
+		require.EqualValues(t, index, decodeOutput[ledgerclient.Receipt](n.runCommand("account open --from 0 --public-key %s", key)).Account)
+		keys = append(keys, key)
 	}
-	original.runCommand("up --nodes 1 --accounts 10 %s", shortSchedule)
-	original.runCommand("backup %s", backupPath)
-	droppedIndex := openAccount(original)
-	restored.runCommand("restore %s --nodes 1", backupPath)
-	nextIndex := openAccount(restored)
-	restored.runCommand("transfer --from 1 --to %d --amount 5", droppedIndex)
+	senderKey, err := client.ParseKey(decodeOutput[map[string][]struct{ Seed string }](networks[0].runCommand("keys export 3"))["keys"][0].Seed)
+	require.NoError(t, err)
+	signer, err := client.NewSigner(networks[0].getStatus("n0").GenesisHash)
+	require.NoError(t, err)
+	tracePath, resultsPath := filepath.Join(t.TempDir(), "trace.csv"), filepath.Join(t.TempDir(), "results.csv")
+	writeTrace := func(key string) {
+		require.NoError(t, os.WriteFile(tracePath, fmt.Appendf(nil, "from,to,amount,to_key\n2,4,1,\n2,%d,%d,%s\n", index, amount, key), 0o600))
+	}
 
-	var violation error
-	if balance := decodeOutput[client.Account](restored.runCommand("balance %d", nextIndex)).Balance; balance != 0 {
-		violation = fmt.Errorf("the second customer received %d that was sent to the first one's account %d", balance, droppedIndex)
+	for ownerIndex, n := range networks {
+		node := client.New(n.listNodes()[0].APIURL)
+		for _, key := range append(slices.Delete(slices.Clone(keys), ownerIndex, ownerIndex+1), "") {
+			payment := client.Payment{From: 3, To: index, Amount: amount}
+			if key == "" {
+				n.startCommand("transfer --from 1 --to %d --amount %d", index, amount).expectExit(2, "--to-key")
+			} else {
+				payment.PublicKey, _ = client.ParsePublicKey(key)
+				n.startCommand("transfer --from 1 --to %d --to-key %s --amount %d", index, key, amount).expectExit(1, "another owner")
+			}
+			_, err := node.Submit(n.ctx, signer.Sign(senderKey, payment), time.Second)
+			require.True(t, client.HasCode(err, client.CodeUnknownAccount), "a transfer with the receiver key %q has the error %v", key, err)
+			writeTrace(key)
+			n.startCommand("replay %s", tracePath).expectExit(1, "nothing was sent", "to_key")
+		}
+		require.Zero(t, decodeOutput[client.Account](n.runCommand("balance %d", index)).Balance)
+
+		n.runCommand("transfer --from 1 --to %d --to-key %s --amount %d", index, keys[ownerIndex], amount)
+		writeTrace(keys[ownerIndex])
+		n.runCommand("replay %s --results %s", tracePath, resultsPath)
+		n.runCommand("reconcile --results %s", resultsPath)
+		require.EqualValues(t, 2*amount, decodeOutput[client.Account](n.runCommand("balance %d", index)).Balance)
+		checkAudit(n.startCommand("audit --results %s", resultsPath), "P2")
+		require.NoError(t, os.Remove(resultsPath))
 	}
-	knownissue.ExpectFailure(t, "reassigned-account-index", violation)
 }

@@ -4,5 +4,6 @@
 // own small network on loopback, and checks at the end that none of its processes is left. They
 // assert no latency: a slow machine makes them slower, not fail. `go test -short` skips them.
 //
-// docs/testing.md says what each test shows.
+// For each earlier release, testdata has its source (scripts/store-source.sh) and a network that it ran until
+// it was killed under load (scripts/store-network.sh). So the upgrade tests need no Git history.
 package e2e

@@ -66,6 +66,7 @@ func TestDrainOfAPartitionedNodeEndsAndItsClientsLearnToResend(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, drain, transferID := startPartitionedDrain(t, isDecidedElsewhere)
 			drain.expectExit(0, "its clients must resend them")
+			require.Equal(t, isDecidedElsewhere, strings.Contains(drain.formatOutput(), "other nodes have decided every pending transfer of n5"), drain.formatOutput())
 			if _, err := n.getClient("n0").GetTransfer(n.ctx, transferID); !isDecidedElsewhere {
 				require.True(t, client.HasCode(err, client.CodeNotFound), "got %v", err)
 				n.submitUntilFinal("n0", n.openWallet().signTransfer(0, 2, 1, 0))

@@ -37,8 +37,8 @@ var (
 	suiteContext context.Context
 )
 
-// minParallelCount is the lowest default of -parallel. The tests mostly wait for their validators, and
-// two at a time come close to go test's timeout of ten minutes.
+// minParallelCount is the lowest default of -parallel. The tests mostly wait for their validators,
+// so two at a time would leave two cores idle.
 const minParallelCount = 4
 
 func TestMain(m *testing.M) {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,7 +77,15 @@ func TestFeeExampleRollsOutUnderLoad(t *testing.T) {
 	require.Zero(t, n.measureFee("n0", 0))
 	require.EqualValues(t, 2, decodeOutput[client.RuleStatus](n.runCommand("rules")).InForce)
 
-	n.runCommand("restart n8 --to-release fee")
+	restart := n.startCommand("restart n8 --to-release fee")
+	var lastOldHeight uint64
+	status := n.getStatus("n0")
+	for ; status.Rules.InForce == 2 && n.ctx.Err() == nil; status = n.getStatus("n0") {
+		lastOldHeight = status.AcceptedHeight
+		time.Sleep(2 * time.Millisecond)
+	}
+	require.Less(t, lastOldHeight+1, status.Rules.FromHeight, "a status named version 2 for a block of version 3")
+	restart.expectExit(0)
 	require.EqualValues(t, 3, decodeOutput[client.RuleStatus](activation.expectExit(0)).InForce)
 	require.EqualValues(t, 1, n.measureFee("n0", 1))
 	n.waitUntil(func() error {
@@ -107,8 +116,10 @@ func TestFeeExampleIsRehearsed(t *testing.T) {
 		return startCommand(n.ctx, t, "run", path, "--release", "fee="+releasePath, "--rate", "50", "--output", directory)
 	}
 	correct, overcharge := startRun(scenario), startRun(strings.Replace(scenario, "fee: 1", "fee: 0", 1))
-	require.Contains(t, overcharge.expectExit(1, "Violated: P2").formatOutput(), "but the chain gives")
+	// The report lists the first ten violations. The fee shows in a balance, or earlier in a conformance check's transfer that cannot pay it.
+	require.Regexp(t, "but the chain gives|as rejected/insufficient_funds, but the sender has at least", overcharge.expectExit(1, "Violated: P2").formatOutput())
 	correct.waitForExit()
 	require.Regexp(t, `(?m)^pass +promise +P2 `, correct.formatOutput())
 	require.Regexp(t, `(?m)^pass +step +activate`, correct.formatOutput())
+	require.NotRegexp(t, `(?m)^fail +release `, correct.formatOutput())
 }

@@ -194,6 +194,27 @@ func TestUpgradedNetworkSwitchesItsVerificationBothWays(t *testing.T) {
 	n.expectStoredNetworkWhole(rows)
 }
 
+// A start does not restore the blocks below its oldest snapshot, but the copy from a drained node does.
+func TestBlocksThatOnlyTheLogsOfActiveNodesHoldReturnAfterADrain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	rows := n.extractStoredNetwork(3)
+	for name := range strings.FieldsSeq(storedNodeNames) {
+		require.NoError(t, os.Truncate(filepath.Join(n.directory, "nodes", name, "data/history/0000000000000001.ascending.open"), 0))
+	}
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	n.waitForVoters(storedNodeNames)
+	require.NotEmpty(t, n.getReport().MissingHeights)
+	n.waitForFirstBlock("n1", client.CodeUnavailable)
+	n.startCommand("discard 1").expectExit(1, "the log of n0 has heights 1")
+	n.runCommand("drain n3")
+	n.runCommand("add")
+	n.runCommand("up")
+	require.Empty(t, n.getReport().MissingHeights)
+	n.expectStoredAnswers("n1", rows)
+}
+
 // Only n0 has the oldest blocks, and every node lost those above them before the upgrade.
 func TestBlocksBelowAGapAreAdoptedFromADrainedNodeAndBackedUp(t *testing.T) {
 	t.Parallel()
@@ -210,12 +231,18 @@ func TestBlocksBelowAGapAreAdoptedFromADrainedNodeAndBackedUp(t *testing.T) {
 	n.waitForVoters(storedNodeNames)
 	n.runCommand("drain n0")
 	require.NoError(t, os.WriteFile(filepath.Join(n.directory, "nodes/n0", segmentPath), segment[:8<<10], 0o600)) // It ends at adoptedHeight.
+	logPaths, err := filepath.Glob(filepath.Join(n.directory, "nodes/n0/data/log/*.log"))
+	require.NoError(t, err)
+	for _, path := range logPaths { // A short chain's log still has the blocks of the gap.
+		require.NoError(t, os.Remove(path))
+	}
 	n.runCommand("adopt-history n0 1-%d", adoptedHeight)
 	expected := n.readBlockRange("n3", 1, adoptedHeight)
 	gap := n.waitForStatus("n1", "report the gap", func(status client.Status) bool {
 		return len(status.LostRanges) == 1 && status.LostRanges[0].First > adoptedHeight
 	}).LostRanges[0]
-	n.runCommand("discard %d-%d", gap.First, gap.Last)
+	n.startCommand("discard %d-%d", gap.First, gap.Last).expectExit(1, "the log of n1 has heights")
+	n.runCommand("discard --force %d-%d", gap.First, gap.Last)
 	n.runCommand("backup %s", location)
 
 	restored := newNetwork(t)

@@ -14,6 +14,11 @@ var accountBugs = []plantedBug{
 		"payments/execution", "TestExactlyOneKeyIsInForce", "is not in force",
 	},
 	{
+		"paying an account that was opened with another key", "payments/keytable/view.go",
+		"opening.key != transfer.PublicKey.Bytes()", "false",
+		"payments/execution", "TestTransferPaysOnlyTheAccount", "block 2 holds",
+	},
+	{
 		"refusing a key that an undecided block can hold", "protocol/forward/keys.go",
 		"state.GetKeys(nil).CheckTransfer(transfer, state.Height+1)", "state.GetKeys(nil).CheckTransfer(transfer, f.chain.GetTip().Height+1)",
 		"verify/sim", "TestKeyChangesDemoteNobody", "which the next block can hold",
@@ -35,7 +40,7 @@ var accountBugs = []plantedBug{
 	},
 	{
 		"leaving the carried key out of a verdict", "payments/verdict/authority.go",
-		"*key = transfer.SenderKey.Bytes()", "*key = *a.PublicKeys.GetPublicKey(transfer.From)",
+		"keys[position] = new(transfer.SenderKey.Bytes())", "keys[position] = a.PublicKeys.GetPublicKey(transfer.From)",
 		"payments/verdict", "TestVerdictCoversEveryInput", "changed: carried key",
 	},
 }

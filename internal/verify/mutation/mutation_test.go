@@ -94,9 +94,9 @@ var plantedBugs = []plantedBug{
 		"protocol/engine", "TestScripts/detail3", "lock 0:A1",
 	},
 	{
-		"detail 4: counting a lock for the block's parent", "protocol/consensus/contest.go",
-		"decision.Observe(slot, &branch.Stances[i])",
-		"stance := branch.Stances[i]; if i+1 < len(branch.Stances) && branch.Stances[i+1].Lock.IsSet() { stance.Lock.Child = stance.Preferred }; decision.Observe(slot, &stance)",
+		"detail 4: counting a lock for the block's parent", "protocol/consensus/conflict_set.go",
+		"decision.Observe(slot, &branch.VoteStates[i])",
+		"voteState := branch.VoteStates[i]; if i+1 < len(branch.VoteStates) && branch.VoteStates[i+1].Lock.IsSet() { voteState.Lock.Child = voteState.Preferred }; decision.Observe(slot, &voteState)",
 		"protocol/engine", "TestScripts/detail4", "accept A",
 	},
 	{

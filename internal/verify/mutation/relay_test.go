@@ -2,7 +2,7 @@
 
 package mutation
 
-// relayBugs each break one rule of the relay in docs/network.md.
+// relayBugs each break one rule of the relay in journal/relay-by-machine.md.
 var relayBugs = []plantedBug{
 	{
 		"taking a chunk without checking it", "protocol/message/chunk.go",

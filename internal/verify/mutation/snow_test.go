@@ -69,9 +69,9 @@ var evidenceBugs = []plantedBug{
 		"protocol/engine", "TestScripts/query_carries_no_lock", "lock 2:B",
 	},
 	{
-		"sending stances in a query", "protocol/poll/poller.go",
+		"sending vote states in a query", "protocol/poll/poller.go",
 		"p.step.Parameters.Evidence == chain.CountedEvidence", "true",
-		"protocol/engine", "TestScripts/query_carries_no_lock", "stances in queries",
+		"protocol/engine", "TestScripts/query_carries_no_lock", "vote states in queries",
 	},
 	{
 		"pooling the tallies that happen to arrive", "protocol/snow/pooled.go",
@@ -108,13 +108,13 @@ var staggerBugs = []plantedBug{
 		"protocol/poll", "TestLateBlockIsAskedOfTheSamePeers", "a second draw",
 	},
 	{
-		"stagger: reading the population size when the block arrives", "protocol/consensus/contest.go",
-		"stance := c.tree.findPreferredDecision(height).GetStance()",
-		"stance := c.tree.findPreferredDecision(height).GetStance(); stance.LockTally.PopulationSize = uint16(c.state.Roster.GetSize(height))",
+		"stagger: reading the population size when the block arrives", "protocol/consensus/conflict_set.go",
+		"voteState := c.tree.findPreferredDecision(height).GetVoteState()",
+		"voteState := c.tree.findPreferredDecision(height).GetVoteState(); voteState.LockTally.PopulationSize = uint16(c.state.Roster.GetSize(height))",
 		"protocol/poll", "TestEarlyDrawKeepsItsPopulationSize", "the population of the draw",
 	},
 	{
-		"stagger: drawing early from the roster of an earlier epoch", "protocol/consensus/contest.go",
+		"stagger: drawing early from the roster of an earlier epoch", "protocol/consensus/conflict_set.go",
 		" && tip.GetHeader().Epoch == c.state.Epoch", "",
 		"protocol/poll", "TestNoEarlyDrawPrecedesTheRosterOfANewEpoch", "from the old roster",
 	},
@@ -124,10 +124,10 @@ var staggerBugs = []plantedBug{
 		"protocol/peers", "TestDrawIsEmptyAboveTheHorizon", "above the horizon",
 	},
 	{
-		"stagger: combining a peer's tallies of two heights", "protocol/consensus/contest.go",
-		"decision.Observe(slot, &branch.Stances[i])",
-		"stance, other := branch.Stances[i], branch.Stances[(i+1)%len(branch.Stances)].LockTally; " +
-			"stance.LockTally.Size += other.Size; stance.LockTally.BackerCount += other.BackerCount; decision.Observe(slot, &stance)",
+		"stagger: combining a peer's tallies of two heights", "protocol/consensus/conflict_set.go",
+		"decision.Observe(slot, &branch.VoteStates[i])",
+		"voteState, other := branch.VoteStates[i], branch.VoteStates[(i+1)%len(branch.VoteStates)].LockTally; " +
+			"voteState.LockTally.Size += other.Size; voteState.LockTally.BackerCount += other.BackerCount; decision.Observe(slot, &voteState)",
 		"protocol/poll", "TestPoolingNeedsTwelveOfTwentyTallies", "decided on eleven draws",
 	},
 	{
@@ -141,7 +141,7 @@ var staggerBugs = []plantedBug{
 		"protocol/peers", "TestTurnsDivideEachSiteEvenly", "the other samplers",
 	},
 	{
-		"stagger: starting a test with a round of any size", "protocol/consensus/contest.go",
+		"stagger: starting a test with a round of any size", "protocol/consensus/conflict_set.go",
 		" || !startsTests && !parent.decision.GetProgress().HasFirstRound", "",
 		"protocol/poll", "TestRoundThatStartsNoTest", "whether a test was started",
 	},

@@ -261,7 +261,7 @@ func (c *chaos) slowDownMachines() {
 func (c *chaos) cutLinks() {
 	for _, n := range c.drawTargets("cut some links of") {
 		c.cutFromPeers(n, func(*node) bool { return c.drawChance(0.5) })
-		c.undoLater(func() { n.sickness = sickness{} })
+		c.undoLater(func() { n.degradation = degradation{} })
 	}
 }
 
@@ -284,7 +284,7 @@ func (c *chaos) endFaults() {
 	c.noteFault("end of the faults")
 	c.heal()
 	for _, n := range c.nodes {
-		n.endSickness()
+		n.endDegradation()
 	}
 	if !c.RosterChanges && c.drawChance(0.5) {
 		// Peers have yet to hear of a restored node, and may then expose it, which costs its key.

@@ -62,7 +62,7 @@ func TestExposedDiskExcusesNoStall(t *testing.T) {
 func TestLostKeyExcusesNoStallUntilTheSpareHasLeft(t *testing.T) {
 	c, err := NewCluster(1, 3, chain.DefaultParameters())
 	require.NoError(t, err)
-	table, _ := c.checker.getRoster().Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: c.nodes[2].getValidator()}})
+	table, _ := c.checker.getRoster().Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: c.nodes[2].getValidator()}}, c.checker.evictions)
 	c.checker.acknowledgedHeight = c.genesis.Parameters.Depth
 	c.nodes[1].replaceKey()
 	require.False(t, c.lacksQuorumOfKeys(table))
@@ -126,7 +126,7 @@ func TestP3HoldsFromTheInstantOfAHeal(t *testing.T) {
 	runSeeds(t, 30, SeedOptions{Family: "heal", MinNodes: 3, MaxNodes: 20})
 }
 
-func TestSickNodesDelayNobody(t *testing.T) {
+func TestDegradedNodesDelayNobody(t *testing.T) {
 	runSeeds(t, 40, SeedOptions{Family: "sickness", MinNodes: 5, MaxNodes: 20})
 }
 

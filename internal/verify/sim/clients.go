@@ -32,7 +32,7 @@ type request struct {
 	resendCount  int
 	isAnswered   bool
 	latency      time.Duration
-	// keyNumber is that of SenderKey. isNearKeyChange says that the transfer may have to wait for an account or a key.
+	// keyNumber is that of SenderKey. isNearKeyChange says that this key was not in force when the transfer was sent, or has been refused.
 	keyNumber       int
 	isNearKeyChange bool
 }
@@ -42,9 +42,13 @@ type clients struct {
 	rate        float64
 	loadID      int
 	drawAccount func() uint32
+	// openingKeys has the first key of each opened account that drawAccount has returned.
+	openingKeys map[uint32]chain.PublicKey
 	nextNonces  []uint64
 	// usesReferences gives two in three payments a reference. The two payments of one nonce then differ in nothing else.
 	usesReferences bool
+	// repeatsOpenings makes half of the openings compete for their key with one that has another nonce.
+	repeatsOpenings bool
 	// changesAccounts is set by startAccountChanges.
 	changesAccounts bool
 	keyRefusalCount int
@@ -110,6 +114,9 @@ func (c *Cluster) sendTransfer() {
 func (c *clients) drawPayment(from uint32, amount uint64) chain.Payment {
 	c.nextNonces[from]++
 	payment := chain.Payment{From: from, To: c.drawAccount(), Amount: amount, Nonce: c.nextNonces[from] - 1}
+	if payment.To != from {
+		payment.PublicKey = c.openingKeys[payment.To]
+	}
 	if c.usesReferences {
 		payment.Reference = uint64(len(c.requests) % 3)
 	}

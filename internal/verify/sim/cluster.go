@@ -1,11 +1,3 @@
-// Package sim runs real engines on simulated machines, disks, clocks and links.
-//
-// Everything follows from one seed, so a failure replays exactly. A checker with a view of every
-// disk tests the promises at each step, and compares every answer with a reference execution.
-// Validators share one-core machines, on which messages, bytes, signatures, execution, syncs and
-// wake-ups take the times in cost.go. The bulk download of blocks and snapshots takes no time.
-//
-// A Cluster is not safe for concurrent use, but any number may run side by side.
 package sim
 
 import (

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/step"
 )
 
 func delayLinks(nodes []*node, delay time.Duration) {
 	for _, n := range nodes {
-		n.sickness.delay = delay
+		n.degradation.delay = delay
 	}
 }
 
@@ -39,7 +40,7 @@ func TestSlowFifthIsAvoidedButKeepsUpAndStaysInTheRoster(t *testing.T) {
 		require.Equal(t, 15, n.status.RosterSize)
 		require.Less(t, len(c.checker.accepted)-int(n.status.DurableHeight), 20, n.name)
 	}
-	c.endSicknesses()
+	c.endDegradations()
 	c.runFor(time.Second)
 	c.requireLiveCount(t, 15)
 	require.NoError(t, c.findLateTransfer(t, 0))
@@ -50,7 +51,7 @@ func TestLossyFifthIsAvoidedUntilItsLossEnds(t *testing.T) {
 	c := startOnReferenceMachines(t, 1, 1)
 	lossy := c.listBestRanked(3)
 	for _, n := range lossy {
-		n.sickness.loss = 0.25
+		n.degradation.loss = 0.25
 	}
 	c.runFor(4 * time.Second)
 	for _, n := range c.nodes {
@@ -58,7 +59,7 @@ func TestLossyFifthIsAvoidedUntilItsLossEnds(t *testing.T) {
 		require.Equal(t, isLossy, n.status.IsBusy, n.name)
 		require.True(t, isLossy || n.status.LiveCount == 12, "%s counts %d live validators", n.name, n.status.LiveCount)
 	}
-	c.endSicknesses()
+	c.endDegradations()
 	c.runFor(3 * time.Second)
 	c.requireLiveCount(t, 15)
 	require.NoError(t, c.findLateTransfer(t, 0))
@@ -107,4 +108,23 @@ func TestHealAfterHalfAWrapOfTheHeartbeatsKeepsP3(t *testing.T) {
 	c.runFor(3 * time.Second)
 	c.requireLiveCount(t, 9)
 	require.NoError(t, c.findLateTransfer(t, healedAt))
+}
+
+// With staggered rounds, a suspicion takes longer than Timing.ShutdownNotice.
+func TestPeersRouteAroundARestartBatchBeforeItStops(t *testing.T) {
+	t.Parallel()
+	c, err := newCluster(newReferenceConfig(1, 120))
+	require.NoError(t, err)
+	c.startLoad(200, 2*time.Second)
+	endUpgrade := c.upgradeInBatches()
+	c.runFor(step.DefaultTiming().ShutdownNotice - superviseInterval)
+	stopping := slices.DeleteFunc(slices.Clone(c.nodes), (*node).isServing)
+	require.Len(t, stopping, 9)
+	for _, n := range c.nodes {
+		require.Equal(t, len(c.nodes)-len(stopping), n.engine.GetStatus(n.readClock()).LiveCount, n.name)
+	}
+	endUpgrade()
+	c.runFor(idleDelay)
+	c.requireLiveCount(t, len(c.nodes))
+	require.NoError(t, c.findLateTransfer(t, 0))
 }

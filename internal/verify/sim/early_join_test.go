@@ -19,7 +19,7 @@ func (c *Cluster) startJoinerWithSlowDisk(delay time.Duration) *node {
 }
 
 func TestRosterChangePassesWhileANewNodeCatchesUp(t *testing.T) {
-	runStory(t, 2, 20, func(t *testing.T, c *Cluster) {
+	runScenario(t, 2, 20, func(t *testing.T, c *Cluster) {
 		joiner := c.startJoinerWithSlowDisk(4 * time.Second)
 		c.runFor(3900 * time.Millisecond)
 		require.Equal(t, 21, c.nodes[0].status.RosterSize)
@@ -32,7 +32,7 @@ func TestRosterChangePassesWhileANewNodeCatchesUp(t *testing.T) {
 func TestNodeThatCannotCatchUpJoinsOnlyOnce(t *testing.T) {
 	parameters := chain.DefaultParameters()
 	parameters.EvictionTimeoutMs = 3000
-	runStoryWithParameters(t, 1, 20, parameters, func(t *testing.T, c *Cluster) {
+	runScenarioWithParameters(t, 1, 20, parameters, func(t *testing.T, c *Cluster) {
 		c.startJoinerWithSlowDisk(time.Hour)
 		c.runFor(45 * time.Second)
 		joinCount := 0
@@ -49,7 +49,7 @@ func TestNodeThatCannotCatchUpJoinsOnlyOnce(t *testing.T) {
 }
 
 func TestDrainRemovesAnEarlyJoiner(t *testing.T) {
-	runStory(t, 2, 20, func(t *testing.T, c *Cluster) {
+	runScenario(t, 2, 20, func(t *testing.T, c *Cluster) {
 		joiner := c.startJoinerWithSlowDisk(time.Second)
 		c.runFor(c.drawDuration(100*time.Millisecond, 600*time.Millisecond))
 		joiner.drain()

@@ -8,7 +8,7 @@ import (
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
-// This file follows the rules of client.Pool, which docs/api.md describes, on the simulated clock.
+// This file follows the rules of client.Pool, which journal/pool-rules.md describes, on the simulated clock.
 
 const (
 	clientCheckInterval = 50 * time.Millisecond
@@ -114,7 +114,7 @@ func (c *Cluster) drawEntryNode(r *request) (best *node) {
 }
 
 // findProductiveNode returns, for a transfer that later ones have overtaken, a node that has just got one decided, or nil.
-// Unlike a random one, it cannot be as sick as the holder.
+// Unlike a random one, it cannot be as degraded as the holder.
 func (c *Cluster) findProductiveNode(r *request) *node {
 	f := &c.clients.failover
 	if r.holder == nil || !r.holder.isHeard() || f.lastDecidedSend < r.lastSentAt {

@@ -27,7 +27,7 @@ var families = map[string]family{
 	"accounts":    {configureAccounts, runAccounts},
 	"churn":       {configureChurn, runChurn},
 	"heal":        {configureHealthy, runHeal},
-	"sickness":    {configureHealthy, runSickness},
+	"sickness":    {configureHealthy, runDegradation},
 	"overload":    {configureOverload, runOverload},
 	"verdicts":    {configureVerdicts, runVerdicts},
 	"snapshots":   {configureSnapshotSteps, runChaos},

@@ -12,7 +12,7 @@ const (
 	accountChangeInterval = 150 * time.Millisecond
 	// openedAccountLimit is low enough for a run to reach it.
 	openedAccountLimit = 12
-	// Only the first rotatingAccountCount accounts and the opened ones replace their keys, so P3 still applies to the others.
+	// Only the first rotatingAccountCount accounts and the opened ones replace their keys.
 	rotatingAccountCount = 8
 )
 
@@ -25,6 +25,7 @@ func configureAccounts(config *clusterConfig, random *rand.Rand, options SeedOpt
 
 // runAccounts is runChaos while clients open accounts, replace keys, and sign with both the old and the new ones.
 func runAccounts(cluster *Cluster, options SeedOptions) {
+	cluster.clients.repeatsOpenings = true
 	cluster.startAccountChanges()
 	runChaos(cluster, options)
 }
@@ -32,6 +33,7 @@ func runAccounts(cluster *Cluster, options SeedOptions) {
 // startAccountChanges adds account changes to every later load, and sends half of that from and to the accounts that have them.
 func (c *Cluster) startAccountChanges() {
 	drawAny := c.clients.drawAccount
+	c.clients.openingKeys = map[uint32]chain.PublicKey{}
 	c.clients.changesAccounts, c.clients.drawAccount = true, func() uint32 {
 		if c.drawChance(0.5) {
 			return drawAny()
@@ -51,6 +53,7 @@ func (c *Cluster) drawRotatingAccount() uint32 {
 	index := c.random.IntN(rotatingAccountCount + count - c.genesis.AccountCount)
 	if index >= rotatingAccountCount {
 		index += c.genesis.AccountCount - rotatingAccountCount
+		c.clients.openingKeys[uint32(index)] = c.checker.reference.keys[uint32(index)][0].key
 	}
 	return uint32(index)
 }
@@ -63,6 +66,10 @@ func (c *Cluster) sendAccountChange() {
 	switch keys := c.checker.reference.keys[change.From]; {
 	case c.drawChance(0.4):
 		change.To, change.Amount = chain.NewAccount, []uint64{0, 1000, 1000, 2 * openingBalance}[c.random.IntN(4)]
+		if c.clients.repeatsOpenings && change.Nonce%2 == 0 {
+			c.openRequest(change)
+			change.Nonce = c.clients.drawPayment(change.From, 0).Nonce
+		}
 	case len(keys) > 0 && c.drawChance(0.2):
 		change.PublicKey = keys[c.random.IntN(len(keys))].key
 	}
@@ -77,7 +84,7 @@ func (c *Cluster) chooseKey(r *request) {
 		r.keyNumber--
 	}
 	r.SenderKey = reference.listKeys(r.From)[r.keyNumber].key
-	r.isNearKeyChange = r.From < rotatingAccountCount || int(max(r.From, r.GetReceiver(0))) >= c.genesis.AccountCount
+	r.isNearKeyChange = r.keyNumber != reference.findKeyInForce(r.From, c.checker.acknowledgedHeight+1)
 }
 
 // noteKeyRefusal takes the claim of n, at height, that payment can no longer be executed with the keys up to keyNumber.
@@ -91,7 +98,7 @@ func (c *Cluster) noteKeyRefusal(n *node, height uint64, payment chain.Payment, 
 	}
 	c.clients.keyRefusalCount++
 	if r := c.clients.byPayment[payment]; r != nil && !r.isAnswered && r.keyNumber <= keyNumber {
-		r.keyNumber = len(reference.listKeys(r.From)) - 1
+		r.keyNumber, r.isNearKeyChange = len(reference.listKeys(r.From))-1, true
 		r.SenderKey = reference.listKeys(r.From)[r.keyNumber].key
 		if r.releaseHolder(); c.drawChance(0.5) {
 			c.submitRequest(r)

@@ -15,11 +15,11 @@ func stopProposerAfterDelay(t *testing.T, interval time.Duration) (violation err
 		c, err := newCluster(newReferenceConfig(seed+1, 5))
 		require.NoError(t, err)
 		for _, n := range c.nodes {
-			n.sickness.delay = 200 * time.Millisecond
+			n.degradation.delay = 200 * time.Millisecond
 		}
 		c.runFor(20 * time.Second)
 		for _, n := range c.nodes {
-			n.sickness.delay = 0
+			n.degradation.delay = 0
 		}
 		c.runFor(interval)
 		since := c.now

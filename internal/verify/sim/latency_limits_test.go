@@ -66,12 +66,12 @@ func TestP3OnSaturatedCores(t *testing.T) {
 // The proposer's delay is near its probes' timeout, and stretches the block interval and every timeout.
 func TestP3WithAProposerThatBarelyPassesItsProbes(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, findViolatingSeed(cmp.Or(*storySeedCount, 6), func(seed uint64) error {
+	require.NoError(t, findViolatingSeed(cmp.Or(*scenarioSeedCount, 6), func(seed uint64) error {
 		c, err := newCluster(newReferenceConfig(seed, 60))
 		require.NoError(t, err)
 		c.startLoad(300, c.drawDuration(3*time.Second, 4*time.Second))
 		for _, n := range c.listRelayRootFifth() {
-			n.sickness = sickness{delay: 90 * time.Millisecond, loss: 0.15}
+			n.degradation = degradation{delay: 90 * time.Millisecond, loss: 0.15}
 		}
 		c.runFor(6 * time.Second)
 		return c.findLateTransfer(t, 0)
@@ -90,24 +90,24 @@ func (c *Cluster) submitWithoutFailover(n *node) *request {
 func TestP3AtTheSitePeerOfAProposerWithANarrowLink(t *testing.T) {
 	t.Parallel()
 	const transferRate, bitsPerSecond, maxQueueDelay = 200, 500_000, 15 * time.Millisecond
-	require.NoError(t, findViolatingSeed(cmp.Or(*storySeedCount, 20), func(seed uint64) error {
+	require.NoError(t, findViolatingSeed(cmp.Or(*scenarioSeedCount, 20), func(seed uint64) error {
 		c, err := newCluster(newReferenceConfig(seed, 6))
 		require.NoError(t, err)
 		c.startLoad(transferRate, 2*time.Second)
 		c.setLoad(0)
 		proposer := c.findProposer()
-		proposer.sickness.byteTime = 8 * time.Second / bitsPerSecond
+		proposer.degradation.byteTime = 8 * time.Second / bitsPerSecond
 		var peerRequests []*request
 		for index := range 4 * transferRate {
 			// byteTime applies only to streams. The delay makes datagrams wait behind them too.
-			proposer.sickness.delay = min(max(0, proposer.linkFreeAt-c.now), maxQueueDelay)
+			proposer.degradation.delay = min(max(0, proposer.linkFreeAt-c.now), maxQueueDelay)
 			n := c.nodes[index%len(c.nodes)]
 			if r := c.submitWithoutFailover(n); n != proposer && n.site == proposer.site {
 				peerRequests = append(peerRequests, r)
 			}
 			c.runFor(time.Second / transferRate)
 		}
-		proposer.sickness = sickness{}
+		proposer.degradation = degradation{}
 		c.runFor(promisedLatency)
 		require.NoError(t, c.checker.violation)
 		latencies, _, pendingCount := listLatencies(peerRequests)

@@ -37,10 +37,10 @@ func (c *Cluster) findLateTransfer(t *testing.T, since time.Duration) error {
 	return nil
 }
 
-// requirePromisedLatency runs story on a serving network under rate transfers a second, for each of seedCount seeds.
-func requirePromisedLatency(t *testing.T, name string, seedCount uint64, config clusterConfig, rate float64, story func(*Cluster)) {
+// requirePromisedLatency runs scenario on a serving network under rate transfers a second, for each of seedCount seeds.
+func requirePromisedLatency(t *testing.T, name string, seedCount uint64, config clusterConfig, rate float64, scenario func(*Cluster)) {
 	t.Helper()
-	for index := range cmp.Or(*storySeedCount, seedCount) {
+	for index := range cmp.Or(*scenarioSeedCount, seedCount) {
 		t.Run(fmt.Sprintf("%s/seed=%d", name, config.seed+index), func(t *testing.T) {
 			t.Parallel()
 			seeded := config
@@ -49,7 +49,7 @@ func requirePromisedLatency(t *testing.T, name string, seedCount uint64, config 
 			require.NoError(t, err)
 			c.startLoad(rate, c.drawDuration(3*time.Second, 4*time.Second))
 			since := c.now
-			story(c)
+			scenario(c)
 			require.NoError(t, c.findLateTransfer(t, since))
 		})
 	}
@@ -81,12 +81,12 @@ func (c *Cluster) injectFault(targets []*node, begin func(*node)) {
 
 func pauseProcess(n *node) { n.paused = true }
 
-func degradeLink(n *node) { n.sickness.delay, n.sickness.loss = 200*time.Millisecond, 0.1 }
+func degradeLink(n *node) { n.degradation.delay, n.degradation.loss = 200*time.Millisecond, 0.1 }
 
 func cutInboundLinks(n *node) {
-	n.sickness.cannotHear = map[*node]bool{}
+	n.degradation.cannotHear = map[*node]bool{}
 	for _, peer := range n.cluster.nodes {
-		n.sickness.cannotHear[peer] = true
+		n.degradation.cannotHear[peer] = true
 	}
 }
 
@@ -124,16 +124,16 @@ func TestSlowAndLossyRelayRootsKeepP3(t *testing.T) {
 	})
 }
 
-func TestSuccessiveSickFifthsKeepP3(t *testing.T) {
+func TestSuccessiveDegradedFifthsKeepP3(t *testing.T) {
 	requirePromisedLatency(t, "loaded", 3, newReferenceConfig(1, 20), 500, func(c *Cluster) {
-		for _, fault := range slices.Repeat([]sickness{{delay: 150 * time.Millisecond}, {loss: 0.2}, {delay: 75 * time.Millisecond}, {loss: 0.2}}, 2) {
+		for _, fault := range slices.Repeat([]degradation{{delay: 150 * time.Millisecond}, {loss: 0.2}, {delay: 75 * time.Millisecond}, {loss: 0.2}}, 2) {
 			status := c.findProposer().status
 			hasRole := func(n *node) bool { return n.name == status.Proposer || n.name == status.Backup }
 			for _, n := range append(c.drawNodes(2, hasRole), c.drawNodes(2, func(n *node) bool { return !hasRole(n) })...) {
-				n.sickness = fault
+				n.degradation = fault
 			}
 			c.runFor(3 * time.Second)
-			c.endSicknesses()
+			c.endDegradations()
 			c.runFor(1400 * time.Millisecond)
 		}
 	})
@@ -153,7 +153,7 @@ func TestSlowProposerAloneInItsSiteIsReplaced(t *testing.T) {
 			})
 		}
 		for range 3 {
-			c.injectFault([]*node{remote}, func(n *node) { n.sickness.delay += 200 * time.Millisecond })
+			c.injectFault([]*node{remote}, func(n *node) { n.degradation.delay += 200 * time.Millisecond })
 			c.runFor(time.Second)
 		}
 		c.requireDemotion(remote, time.Second)

@@ -57,7 +57,7 @@ func TestForgedTransferDemotesNoCorrectProposer(t *testing.T) {
 
 func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
 	seeds := []uint64{32, 76, 77} // Few seeds demote a correct proposer without NoteRefutedNotice. These did.
-	for index := range cmp.Or(*storySeedCount, 8) {
+	for index := range cmp.Or(*scenarioSeedCount, 8) {
 		seeds = collections.AppendAllUnique(seeds, []uint64{index + 1})
 	}
 	for _, seed := range seeds {

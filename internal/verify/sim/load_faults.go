@@ -54,10 +54,10 @@ var loadFaults = map[string]loadFault{
 		}
 	},
 	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
-		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.delay, n.sickness.loss = 200*time.Millisecond, 0.05 })
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.degradation.delay, n.degradation.loss = 200*time.Millisecond, 0.05 })
 	},
 	"lossy-fifth": func(c *Cluster, _ *LoadOptions) func() {
-		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.sickness.loss = 0.2 })
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.degradation.loss = 0.2 })
 	},
 	"stall": func(c *Cluster, _ *LoadOptions) func() {
 		c.pauseNodes(len(c.nodes) / 2)
@@ -85,22 +85,23 @@ var loadFaults = map[string]loadFault{
 		for _, m := range c.machines {
 			m.slowdown = 1 + 7*c.random.Float64()
 		}
-		return c.endSicknesses
+		return c.endDegradations
 	},
-	"preemptions": func(c *Cluster, _ *LoadOptions) func() { return c.stallMachines() },
+	"preemptions":     func(c *Cluster, _ *LoadOptions) func() { return c.stallMachines() },
+	"rolling-upgrade": func(c *Cluster, _ *LoadOptions) func() { return c.upgradeInBatches() },
 	"sick-proposer": func(c *Cluster, _ *LoadOptions) func() {
-		c.findProposer().sickness.omittedPercent = 10
-		return c.endSicknesses
+		c.findProposer().degradation.omittedPercent = 10
+		return c.endDegradations
 	},
 	// A tenth of the validators omit transfers, the proposer among them, and a twentieth have slow links.
 	"sick-nodes": func(c *Cluster, _ *LoadOptions) func() {
 		for _, n := range append(c.drawNodes(len(c.nodes)/10-1, (*node).isRunning), c.findProposer()) {
-			n.sickness.omittedPercent = 10
+			n.degradation.omittedPercent = 10
 		}
-		for _, n := range c.drawNodes(len(c.nodes)/20, func(n *node) bool { return n.sickness.omittedPercent == 0 }) {
-			n.sickness.delay = 400 * time.Millisecond
+		for _, n := range c.drawNodes(len(c.nodes)/20, func(n *node) bool { return n.degradation.omittedPercent == 0 }) {
+			n.degradation.delay = 400 * time.Millisecond
 		}
-		return c.endSicknesses
+		return c.endDegradations
 	},
 	"join": func(c *Cluster, _ *LoadOptions) func() {
 		const joinerCount = 20
@@ -122,7 +123,7 @@ func (c *Cluster) failMachines(count int, begin func(*node)) (undo func()) {
 			begin(n)
 		}
 	}
-	return c.endSicknesses
+	return c.endDegradations
 }
 
 // stallMachines takes the hypervisor's share once more from each machine, in slices that are long enough for timeouts.
@@ -182,9 +183,9 @@ func (c *Cluster) resumeNodes() {
 	}
 }
 
-func (c *Cluster) endSicknesses() {
+func (c *Cluster) endDegradations() {
 	for _, n := range c.nodes {
-		n.endSickness()
+		n.endDegradation()
 	}
 }
 

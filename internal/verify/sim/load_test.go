@@ -70,7 +70,7 @@ func TestMachineRunsItsWorkInSeries(t *testing.T) {
 }
 
 func TestSocketOfAPausedProcessOverflows(t *testing.T) {
-	runStory(t, 1, 6, func(t *testing.T, c *Cluster) {
+	runScenario(t, 1, 6, func(t *testing.T, c *Cluster) {
 		n := c.nodes[0]
 		n.paused = true
 		for range socketCapacity + 10 {

@@ -37,20 +37,20 @@ type conditions struct {
 }
 
 func (n *node) canReach(to *node) bool {
-	return (n.side == to.side || n.cluster.network.oneWay && n.side < to.side) && !n.sickness.cannotSendTo[to] && !to.sickness.cannotHear[n]
+	return (n.side == to.side || n.cluster.network.oneWay && n.side < to.side) && !n.degradation.cannotSendTo[to] && !to.degradation.cannotHear[n]
 }
 
 func (n *node) drawLoss(to *node) bool {
-	return n.machine.drawChance(n.cluster.network.loss) || n.machine.drawChance(n.sickness.loss) || n.machine.drawChance(to.sickness.loss)
+	return n.machine.drawChance(n.cluster.network.loss) || n.machine.drawChance(n.degradation.loss) || n.machine.drawChance(to.degradation.loss)
 }
 
 func (n *node) drawDelay(to *node) time.Duration {
 	jitter := time.Duration(n.machine.random.ExpFloat64() * (float64(baseJitter+n.cluster.network.jitter) + float64(tunnelJitter)*n.machine.costScale))
-	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter+n.sickness.delay+to.sickness.delay)
+	return max(minLinkDelay, roundTripMs[n.site][to.site]*time.Millisecond/2+jitter+n.degradation.delay+to.degradation.delay)
 }
 
 func (n *node) dropsPacket(payload []byte) bool {
-	return n.sickness.dropsTransfers && bytes.Contains(payload, []byte(signatureMarker))
+	return n.degradation.dropsTransfers && bytes.Contains(payload, []byte(signatureMarker))
 }
 
 func exceedsLimit(size, limit int) bool { return limit != 0 && size > limit }
@@ -63,11 +63,11 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 		n.fail("%s sent a datagram of %d bytes", n.name, len(sent.Payload))
 	}
 	to := c.nodesByID[sent.To]
-	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) || exceedsLimit(len(sent.Payload), to.sickness.maxDatagramSize) {
+	if to == nil || !n.canReach(to) || n.drawLoss(to) || n.dropsPacket(sent.Payload) || exceedsLimit(len(sent.Payload), to.degradation.maxDatagramSize) {
 		return
 	}
-	if n.sickness.rewriteDatagram != nil {
-		n.sickness.rewriteDatagram(sent.Payload)
+	if n.degradation.rewriteDatagram != nil {
+		n.degradation.rewriteDatagram(sent.Payload)
 	}
 	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
 		m.sendEvent(m.getTime()+n.drawDelay(to), event{node: to, datagram: datagram{n.disk.id, m.copyPayload(sent.Payload)}})
@@ -102,17 +102,17 @@ func (n *node) sendMessage(message engine.Message) {
 		c.splitBlocks.Store(message.Block.ID, message.Block)
 	}
 	to, sender := c.nodesByID[message.To], n.disk.id
-	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.sickness.dropsMessages || n.dropsPacket(message.Prefix) || exceedsLimit(size, to.sickness.maxMessageSize) {
+	if to == nil || !n.canReach(to) || c.network.dropsMessages || n.degradation.dropsMessages || n.dropsPacket(message.Prefix) || exceedsLimit(size, to.degradation.maxMessageSize) {
 		return
 	}
-	if message.Chunk != nil && n.sickness.damagesChunks {
+	if message.Chunk != nil && n.degradation.damagesChunks {
 		message.Chunk = slices.Clone(message.Chunk)
 		message.Chunk[len(message.Chunk)/2]++
 	}
 	isLoopback := to.machine == m
 	m.chargeMessage(size, isLoopback)
 	m.usage.sentMessageCount++
-	byteTime := n.sickness.byteTime
+	byteTime := n.degradation.byteTime
 	if !isLoopback {
 		m.usage.sentByteCount += uint64(size)
 		byteTime += streamByteTime
@@ -121,7 +121,7 @@ func (n *node) sendMessage(message engine.Message) {
 	if _, isDialed := n.streamOpenAt[to]; !isDialed {
 		n.streamOpenAt[to] = m.getTime() + handshakeFlights*n.drawDelay(to)
 	}
-	arrivalAt := max(n.linkFreeAt, n.streamOpenAt[to]) + n.drawDelay(to) + time.Duration(size)*to.sickness.byteTime
+	arrivalAt := max(n.linkFreeAt, n.streamOpenAt[to]) + n.drawDelay(to) + time.Duration(size)*to.degradation.byteTime
 	for timeout := retransmissionTimeout; timeout < maxRetransmissionTimeout && n.drawLoss(to); timeout *= 2 {
 		arrivalAt += timeout
 	}

@@ -28,8 +28,8 @@ type node struct {
 	// isQueued says that the node is in its machine's run queue, or has its turn.
 	isQueued bool
 
-	sickness sickness
-	release  *release
+	degradation degradation
+	release     *release
 	// verifyMode, unless it is empty, replaces the mode of the genesis.
 	verifyMode chain.Verification
 	// buildNumber distinguishes the binaries of one release.

@@ -54,6 +54,6 @@ func (n *node) sampleLoad() {
 		return
 	}
 	if n.loadSample = current; previous.at != 0 {
-		n.engine.AddLoadSample(n.readClock(), max(1-float64(current.idleTime-previous.idleTime)/float64(current.at-previous.at), n.sickness.minBusyShare))
+		n.engine.AddLoadSample(n.readClock(), max(1-float64(current.idleTime-previous.idleTime)/float64(current.at-previous.at), n.degradation.minBusyShare))
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyAStopKeepsTheLatestReceipts(t *testing.T) {
-	runStory(t, 1, 5, func(t *testing.T, c *Cluster) {
+	runScenario(t, 1, 5, func(t *testing.T, c *Cluster) {
 		n := c.nodes[0]
 		c.runInMilliseconds(t, func() bool { return n.disk.receipts.synced != nil })
 		require.GreaterOrEqual(t, c.now, receiptSyncInterval)

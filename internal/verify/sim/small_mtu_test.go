@@ -11,8 +11,8 @@ const packetOverhead = 20 + 8 + 42 + 12
 
 // setMTU drops the larger datagrams to n. A black hole also drops the stream messages that need a larger segment.
 func (n *node) setMTU(mtu int, isBlackHole bool) {
-	if n.sickness.maxDatagramSize = mtu - packetOverhead; isBlackHole {
-		n.sickness.maxMessageSize = mtu - packetOverhead
+	if n.degradation.maxDatagramSize = mtu - packetOverhead; isBlackHole {
+		n.degradation.maxMessageSize = mtu - packetOverhead
 	}
 }
 
@@ -20,8 +20,8 @@ func TestProposerWithSmallMTUKeepsP3(t *testing.T) {
 	for _, mtu := range []int{1280, 576} {
 		for _, isBlackHole := range []bool{false, true} {
 			requirePromisedLatency(t, fmt.Sprintf("mtu=%d,black-hole=%t", mtu, isBlackHole), 3, newReferenceConfig(1, 6), 3000, func(c *Cluster) {
-				sick := c.findProposer()
-				sick.setMTU(mtu, isBlackHole)
+				degraded := c.findProposer()
+				degraded.setMTU(mtu, isBlackHole)
 				c.runFor(3 * time.Second)
 			})
 		}

@@ -99,7 +99,7 @@ func TestRolesAndClientsAvoidLoadedMachines(t *testing.T) {
 		return n.name == incumbent.status.Backup || slices.Contains(incumbent.status.Collectors, n.name)
 	})
 	for _, n := range loaded {
-		n.sickness.minBusyShare = 1
+		n.degradation.minBusyShare = 1
 	}
 	c.runFor(4 * time.Second)
 	for _, n := range loaded {
@@ -159,7 +159,7 @@ func TestProposerStaysForAnotherTermAboveTheBudgetUnlessItIsSaturated(t *testing
 		c.requireProgress(termLength, time.Minute)
 		require.Equal(t, incumbent.name, c.findProposer().name, "the role has moved")
 	}
-	incumbent.sickness.minBusyShare = 1
+	incumbent.degradation.minBusyShare = 1
 	c.runFor(2 * time.Second)
 	c.requireProgress(termLength, time.Minute)
 	require.NotEqual(t, incumbent.name, c.findProposer().name, "a saturated proposer has stayed")

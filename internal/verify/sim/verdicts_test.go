@@ -15,14 +15,14 @@ func TestWrongSignatureChecksAboveTheBudget(t *testing.T) {
 	runSeeds(t, 40, SeedOptions{Family: "verdicts", MinNodes: 5, MaxNodes: 30})
 }
 
-func runStoryAboveTheBudget(t *testing.T, seedCount uint64, nodeCount int, story func(*testing.T, *Cluster)) {
+func runScenarioAboveTheBudget(t *testing.T, seedCount uint64, nodeCount int, scenario func(*testing.T, *Cluster)) {
 	t.Helper()
 	parameters := chain.DefaultParameters()
 	parameters.SignatureBudget = 100
-	runStoryWithParameters(t, seedCount, nodeCount, parameters, func(t *testing.T, c *Cluster) {
+	runScenarioWithParameters(t, seedCount, nodeCount, parameters, func(t *testing.T, c *Cluster) {
 		c.setLoad(1000)
 		c.runFor(2 * time.Second)
-		story(t, c)
+		scenario(t, c)
 	})
 }
 
@@ -43,7 +43,7 @@ func (c *Cluster) measureVerifiedShare(duration time.Duration, excluded ...*node
 }
 
 func TestModeSwitchesBothWaysWhileTwoMachinesAcceptForgeries(t *testing.T) {
-	runStoryAboveTheBudget(t, 2, 18, func(t *testing.T, c *Cluster) {
+	runScenarioAboveTheBudget(t, 2, 18, func(t *testing.T, c *Cluster) {
 		for _, n := range c.nodes[:2] {
 			n.switchRelease(faultyHardware)
 		}
@@ -62,7 +62,7 @@ func TestModeSwitchesBothWaysWhileTwoMachinesAcceptForgeries(t *testing.T) {
 }
 
 func TestEachBuildDividesItsSignaturesDuringARollout(t *testing.T) {
-	runStoryAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
+	runScenarioAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
 		const maxShare = 0.4
 		require.Less(t, c.measureVerifiedShare(2*time.Second), maxShare)
 		startedAt := c.now
@@ -83,7 +83,7 @@ func TestEachBuildDividesItsSignaturesDuringARollout(t *testing.T) {
 }
 
 func TestLoneCanaryVerifiesEverythingAndTheOthersNoMore(t *testing.T) {
-	runStoryAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
+	runScenarioAboveTheBudget(t, 2, 30, func(t *testing.T, c *Cluster) {
 		canary := c.findProposer()
 		canary.buildNumber++
 		canary.switchRelease(correctRelease)
@@ -96,7 +96,7 @@ func TestLoneCanaryVerifiesEverythingAndTheOthersNoMore(t *testing.T) {
 }
 
 func TestVerdictsContinueWithAFifthPaused(t *testing.T) {
-	runStoryAboveTheBudget(t, 3, 30, func(t *testing.T, c *Cluster) {
+	runScenarioAboveTheBudget(t, 3, 30, func(t *testing.T, c *Cluster) {
 		pausedAt := c.now
 		c.pauseNodes(6)
 		require.Less(t, c.measureVerifiedShare(3*time.Second), 0.5)
@@ -107,7 +107,7 @@ func TestVerdictsContinueWithAFifthPaused(t *testing.T) {
 
 // This is outside the fault model. The checker still requires one chain.
 func TestForgeryWithThreeWrongVerdictsIsReportedAndNeverUndone(t *testing.T) {
-	runStoryAboveTheBudget(t, 4, 12, func(t *testing.T, c *Cluster) {
+	runScenarioAboveTheBudget(t, 4, 12, func(t *testing.T, c *Cluster) {
 		c.checker.toleratesForgeries = true
 		for _, n := range c.listNodesOfMachines(4) {
 			n.switchRelease(faultyHardware)

@@ -75,7 +75,7 @@ func (c jobChecker) FindInvalid(transfers []chain.Transfer) (invalidIndexes []in
 	usesCache := isBlock && c.cluster.genesis.Parameters.Proposers > 1
 	for index := range transfers {
 		transfer := &transfers[index]
-		if !c.acceptsSignature(transfer) || !isBlock && getRequestIndex(transfer)*37%100 < c.sickness.omittedPercent {
+		if !c.acceptsSignature(transfer) || !isBlock && getRequestIndex(transfer)*37%100 < c.degradation.omittedPercent {
 			invalidIndexes = append(invalidIndexes, index)
 		}
 		if !usesCache || v.addToCache(getRequestIndex(transfer)) {

@@ -54,6 +54,25 @@ func (b referenceBlock) findKeyInForce(account uint32, height uint64) (key clien
 	return key, isFound
 }
 
+// findKeyRejection returns the reason for which the block at height must reject an account change whatever its funds, or "".
+func (b referenceBlock) findKeyRejection(change client.BlockTransfer, height uint64) string {
+	given := b.keys[change.From]
+	for account, keys := range b.keys {
+		if change.Kind == client.KindOpenAccount && account >= accountCount && keys[0].key == change.PublicKey {
+			return client.ReasonKeyReused
+		}
+	}
+	switch {
+	case change.Kind != client.KindSetKey || len(given) == 0:
+		return ""
+	case given[len(given)-1].firstHeight > height:
+		return client.ReasonKeyPending
+	case slices.ContainsFunc(given, func(earlier accountKey) bool { return earlier.key == change.PublicKey }):
+		return client.ReasonKeyReused
+	}
+	return ""
+}
+
 // applyAccountChange gives b the account or the key of an accepted change of the block at height.
 func (b *referenceBlock) applyAccountChange(change client.BlockTransfer, height, depth uint64) error {
 	if change.Kind == client.KindOpenAccount {

@@ -54,6 +54,8 @@ type referenceChain struct {
 	// answered is the highest position of a final answer.
 	answered                 client.Position
 	checkedCount, timedCount int
+	// isRewound is set once the whole network has been restored from images.
+	isRewound bool
 }
 
 func (c *referenceChain) getHeight() uint64 { return uint64(len(c.blocks)) }
@@ -68,7 +70,7 @@ func (c *referenceChain) getBlock(height uint64) referenceBlock {
 func (c *referenceChain) getEpoch() uint32 { return c.getBlock(c.getHeight()).epoch }
 
 func (c *referenceChain) mayHaveDroppedAnswers() bool {
-	return slices.ContainsFunc(c.epochStarts, func(start epochStart) bool { return start.mayDropAnswers })
+	return c.isRewound || slices.ContainsFunc(c.epochStarts, func(start epochStart) bool { return start.mayDropAnswers })
 }
 
 // appendBlock fails unless block continues the chain, and has the outcomes that the ledger's rules give.
@@ -86,10 +88,13 @@ func (c *referenceChain) appendBlock(block client.Block) error {
 			return fmt.Errorf("block %d has %+v, whose key is not in force", block.Height, transfer)
 		}
 		transfer.SenderKey = client.PublicKey{} // A statement does not have it.
-		key, expectedReason := nonceKey{transfer.From, transfer.Nonce}, ""
+		key := nonceKey{transfer.From, transfer.Nonce}
+		var expectedReason string
 		if _, isUsed := c.outcomes[key]; isUsed {
 			expectedReason = client.ReasonNonceConflict
-		} else if c.outcomes[key] = (outcome{transfer, block.Height}); next.balances[transfer.From] < transfer.Amount {
+		} else if c.outcomes[key] = (outcome{transfer, block.Height}); next.findKeyRejection(transfer, block.Height) != "" {
+			expectedReason = next.findKeyRejection(transfer, block.Height)
+		} else if next.balances[transfer.From] < transfer.Amount {
 			expectedReason = client.ReasonInsufficientFunds
 		} else {
 			if transfer.Kind != "" {

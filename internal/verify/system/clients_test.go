@@ -212,8 +212,8 @@ func (w *world) checkLatency(sent *submission) (isTimed bool) {
 
 func (w *world) checkPruningIsJustified(nodeName string, payment client.Payment) {
 	w.runLocked(func() {
-		if w.archiveCount > 0 && !w.blocks.mayHaveLoss() {
-			w.failLocked("last-copy", "%s calls %+v pruned, although the network has archives and has lost no block", nodeName, payment)
+		if w.archiveCount > 0 && (!w.blocks.mayHaveLoss() || !w.hasDiscard) {
+			w.failLocked("last-copy", "%s calls %+v pruned, although the network has archives and has discarded no lost block", nodeName, payment)
 		}
 	})
 }

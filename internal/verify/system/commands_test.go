@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/process"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
@@ -25,11 +27,12 @@ const (
 
 func listCommands() []action {
 	return []action{
-		{name: "up", weight: 3, run: func(w *world, random *rand.Rand) { w.operate(random, operation{arguments: []string{"up"}}) }},
+		{name: "up", weight: 3, run: (*world).runUp},
 		{name: "down", weight: 4, run: (*world).runDown},
 		{name: "add", weight: 5, run: (*world).runAdd},
 		{name: "drain", weight: 7, run: (*world).runDrain},
 		{name: "restart", weight: 4, run: (*world).runRestart},
+		{name: "change-retention", weight: 2, isExclusive: true, run: (*world).changeRetention},
 		{name: "resync", weight: 4, run: (*world).runResync},
 		{name: "upgrade", weight: 2, run: (*world).runUpgrade},
 		{name: "faulty-release", weight: 3, run: (*world).runFaultyRollout},
@@ -52,6 +55,9 @@ func listCommands() []action {
 		{name: "attach", weight: 2, needsAgents: true, run: (*world).runAttach},
 	}
 }
+
+// resumableCommands must succeed if they are run again right after a signal has ended them.
+var resumableCommands = []string{"up", "down", "add", "drain", "restart", "recover", "attach", "backup", "snapshot"}
 
 // operation is a command that an action runs.
 type operation struct {
@@ -85,6 +91,10 @@ func (w *world) operate(random *rand.Rand, planned operation) bool {
 	if !hasSucceeded {
 		w.requireOperator()
 	}
+	if isInterrupted && !hasSucceeded && isAlone && !planned.mayFail && !w.getEpisode().hasCrashedAgent && slices.Contains(resumableCommands, planned.arguments[0]) && random.IntN(2) == 0 {
+		w.requireCommand(planned.operator, append(planned.arguments, toleranceTimeout)...)
+		return true
+	}
 	switch {
 	case !hasSucceeded && !isInterrupted && isAlone && !planned.mayFail:
 		w.fail("command", "%s has failed on a healthy network: %s", started, started.getErrorText())
@@ -102,10 +112,15 @@ func (w *world) operate(random *rand.Rand, planned operation) bool {
 	return hasSucceeded
 }
 
-// interruptCommand signals the command, or crashes it or an agent at one of their next changes, until cancel.
+// interruptCommand signals or suspends the command, or crashes it or an agent at one of their next changes, until cancel.
 func (w *world) interruptCommand(random *rand.Rand, target *command) (cancel func()) {
 	var crashing []*machine.Process
 	switch kind := random.IntN(5); {
+	case kind < 2 && random.IntN(4) == 0 && w.getEpisode().actionCount > 1: // Its observations become outdated.
+		delay, duration := drawDuration(random, time.Second), drawDuration(random, 5*time.Second)
+		time.AfterFunc(delay, func() { target.Signal(syscall.SIGSTOP) })
+		time.AfterFunc(delay+duration+time.Millisecond, func() { target.Signal(syscall.SIGCONT) })
+		return func() {}
 	case kind < 2:
 		signal, delay := drawElement(random, syscall.SIGINT, killSignal), drawDuration(random, drawElement(random, 300*time.Millisecond, 2*time.Second, 10*time.Second))
 		timer := time.AfterFunc(delay, func() {
@@ -176,6 +191,8 @@ func (w *world) checkVoting(names []string, startedAt time.Time) error {
 	return nil
 }
 
+func (w *world) runUp(random *rand.Rand) { w.operate(random, operation{arguments: []string{"up"}}) }
+
 func (w *world) runDown(random *rand.Rand) {
 	w.requireOperator()
 	w.operate(random, operation{arguments: []string{"down"}, checkEffect: func([]string) error {
@@ -213,7 +230,16 @@ func (w *world) runAdd(random *rand.Rand) {
 
 func (w *world) runDrain(random *rand.Rand) { w.drainNodes(random, w.drawNames(random, 2)...) }
 
+// checkArchiveCount fails if drains beside no fault have lowered the number of archive nodes below that of 'up --archive'.
+func (w *world) checkArchiveCount(earlierCount int) error {
+	if count, expected := len(w.listArchives()), min(earlierCount, w.archiveCount, len(w.listNodeDirectories())); count < expected && !readLocked(w, func() bool { return w.hasLostDisk }) {
+		return fmt.Errorf("%d archive nodes remain, expected %d", count, expected)
+	}
+	return nil
+}
+
 func (w *world) drainNodes(random *rand.Rand, names ...string) bool {
+	archiveCount := len(w.listArchives())
 	return len(names) > 0 && w.operate(random, operation{
 		arguments: append([]string{"drain"}, names...), isRepeatable: true,
 		handleExit: func(finished *command) {
@@ -223,7 +249,7 @@ func (w *world) drainNodes(random *rand.Rand, names ...string) bool {
 		},
 		checkEffect: func([]string) error {
 			w.sleep(stopCheckDelay)
-			return w.checkProcesses("no drained node", func(running *nodeProcess) bool { return !slices.Contains(names, running.config.Name) })
+			return cmp.Or(w.checkArchiveCount(archiveCount), w.checkProcesses("no drained node", func(running *nodeProcess) bool { return !slices.Contains(names, running.config.Name) }))
 		},
 	})
 }
@@ -234,6 +260,18 @@ func (w *world) runRestart(random *rand.Rand) {
 		arguments:   append([]string{"restart"}, drawElement(random, []string{"--all"}, append(w.drawNames(random, 3), "--batch=1"))...),
 		checkEffect: func(names []string) error { return w.checkVoting(names, startedAt) },
 	})
+}
+
+// changeRetention changes only the setting, since runNode overrides the size.
+func (w *world) changeRetention(random *rand.Rand) {
+	retention := (4 + random.Int64N(60)) << 20
+	if !w.operate(random, operation{arguments: []string{"restart", "--all", "--retention", fmt.Sprint(retention>>20, "MiB")}}) || w.getEpisode().hasCrashedAgent {
+		retention = 0
+	}
+	w.runLocked(func() { w.configuredRetention = retention })
+	if retention > 0 {
+		w.checkAttachment(random, w.operators[0])
+	}
 }
 
 // runResync may be refused for the only archive node.
@@ -302,6 +340,10 @@ func (w *world) runFault(random *rand.Rand) {
 		defer w.changeEpisode(func(e *episodeState) { e.endExemptions = append(e.endExemptions, endExemption) })
 	}
 	w.operate(random, operation{arguments: slices.Concat([]string{"fault"}, kind, w.drawNames(random, 3), []string{"--for", drawFaultDuration(random).String()})})
+	// The command takes another action's SIGSTOP for a permanent pause, which it keeps or renews.
+	if w.getEpisode().actionCount > 1 && w.checkProcesses("no pause", func(running *nodeProcess) bool { return running.GetState() == process.Running }) != nil {
+		w.requireOperator()
+	}
 }
 
 // wipeNodes is a forced command, which may remove a last copy.

@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -202,7 +203,7 @@ func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
 			continue
 		}
 		head, _, _ := store.ReadHead(path)
-		for _, gap := range missing.Subtract(newHeights(1, getLastHeight(readIntactHeights(path)))) {
+		for _, gap := range missing.Subtract(newHeights(1, min(readSnapshotHeight(path), getLastHeight(readIntactHeights(path))))) {
 			last := min(gap.Last, head)
 			first := last + 1
 			for ; first > gap.First; first-- {
@@ -214,6 +215,14 @@ func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
 		}
 	}
 	return missing
+}
+
+// readSnapshotHeight returns the height of the newest snapshot, or 0. A start executes the log from there.
+func readSnapshotHeight(dataPath string) (height uint64) {
+	if paths, _ := snapshot.ListFiles(dataPath); len(paths) > 0 { // An unmounted directory has none.
+		_, _ = fmt.Sscanf(filepath.Base(paths[0]), "%d", &height)
+	}
+	return height
 }
 
 // endangerHeights records that a fault or a forced command removes a copy of some blocks. Call the result afterwards.

@@ -21,11 +21,18 @@ type action struct {
 	destroysDisk bool
 	// isExclusive gives the action an episode of its own.
 	isExclusive bool
+	// needsIntactLabels is set if it requires that a restart succeeds, which a label's earlier damage prevents.
+	needsIntactLabels bool
+	// mayLackSuccessor is set if it removes an archive node beside a fault, or without a command.
+	mayLackSuccessor bool
 }
 
 // episodeState says what has happened since the network was last found healthy, and so which remedies are justified.
 type episodeState struct {
 	actionCount int
+	// archiveCount is the number of archive nodes before the actions. mayLackSuccessor is set if one may leave beside a fault, or without a command.
+	archiveCount     int
+	mayLackSuccessor bool
 	// needsOperator is set unless the network must resume by itself.
 	needsOperator bool
 	// hasDiskFault justifies the exit of a node, and destroyedDiskCount an adoption or a recovery.
@@ -54,7 +61,8 @@ type episodeState struct {
 }
 
 func listActions() []action {
-	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listLedgerCommands(), listSequences(), listLayoutChanges())
+	return slices.Concat(listFaults(), listDiskFaults(), listCommands(), listLedgerCommands(), listSequences(), listLayoutChanges(),
+		listToleranceSequences(), listConcurrentCommands(), listFileChanges(), listChainConflicts())
 }
 
 func (w *world) drawActions() (drawn []action) {
@@ -66,7 +74,9 @@ func (w *world) drawActions() (drawn []action) {
 	}
 	for range min(len(candidates), drawElement(w.random, 1, 1, 2, 2, 3, 3, 4)) {
 		next := drawElement(w.random, candidates...)
-		if next.isExclusive && len(drawn) == 0 {
+		if next.needsIntactLabels && readLocked(w, func() int { return len(w.blocks.damagedLabels) }) > 0 {
+			continue
+		} else if next.isExclusive && len(drawn) == 0 {
 			return []action{next}
 		} else if !next.isExclusive && (!next.destroysDisk || !slices.ContainsFunc(drawn, func(other action) bool { return other.destroysDisk })) {
 			drawn = append(drawn, next)
@@ -81,6 +91,8 @@ func (w *world) runEpisode(actions []action) {
 		return
 	}
 	w.resetEpisode(len(actions))
+	archiveCount, mayLackSuccessor := len(w.listArchives()), len(actions) > 1 || slices.ContainsFunc(actions, func(drawn action) bool { return drawn.mayLackSuccessor })
+	w.changeEpisode(func(e *episodeState) { e.archiveCount, e.mayLackSuccessor = archiveCount, mayLackSuccessor })
 	if w.random.IntN(2) == 0 {
 		w.takeImage(w.random)
 		w.sleep(drawDuration(w.random, 5*time.Second))
@@ -101,6 +113,7 @@ func (w *world) runEpisode(actions []action) {
 	w.restoreHealth()
 	w.checkAllAnswers()
 	w.checkLedgerCommands()
+	w.checkSettledNetwork()
 	w.resetEpisode(1)
 	w.restoreSize()
 	w.sleep(drawDuration(w.random, 4*time.Second))
@@ -111,6 +124,7 @@ func (w *world) resetEpisode(actionCount int) {
 		w.checkLastCopies()
 	}
 	w.runLocked(func() {
+		w.hasLostDisk = w.hasLostDisk || w.episode.destroyedDiskCount > 0
 		w.episode, w.blocks.endangered = episodeState{actionCount: actionCount, disturbanceCounts: map[*machine.Machine]int{}}, nil
 		w.episode.hasDiskFault, w.episode.needsOperator = len(w.blocks.damagedLabels) > 0, len(w.blocks.damagedLabels) > 0
 		for _, target := range w.computers {

@@ -25,6 +25,8 @@ const manualMachinePrefix = "manual"
 func listLayoutChanges() []action {
 	return []action{
 		{name: "swap-addresses", weight: 3, needsAgents: true, isExclusive: true, run: (*world).swapAddresses},
+		{name: "move-hosts", weight: 3, needsAgents: true, isExclusive: true, needsIntactLabels: true, run: (*world).moveHosts},
+		{name: "drain-by-control-file", weight: 3, isExclusive: true, mayLackSuccessor: true, needsIntactLabels: true, run: (*world).drainByControlFile},
 		{name: "return-replaced-host", weight: 5, needsAgents: true, isExclusive: true, run: (*world).returnReplacedHost},
 		{name: "lose-state-file", weight: 2, isExclusive: true, run: (*world).loseStateFile},
 		{name: "use-copy", weight: 10, needsOneMachine: true, isExclusive: true, run: (*world).useCopy},
@@ -69,6 +71,57 @@ func (w *world) swapAddresses(random *rand.Rand) {
 	for _, operator := range w.operators {
 		w.startCommand(operator, "up", "--timeout=30s").wait()
 	}
+}
+
+// moveHosts gives some or all hosts new addresses, from which one 'up --hosts' must restore the network.
+func (w *world) moveHosts(random *rand.Rand) {
+	moved := drawElement(random, w.listHosts(false), drawSubset(random, w.listHosts(false)))
+	if len(w.listHosts(true))+len(moved) > maxHostCount {
+		return
+	}
+	w.requireOperator()
+	w.continueEpisode()
+	defer w.exemptFromLatency()()
+	for _, host := range moved {
+		host.heldOffCount.Add(1)
+		host.CutPower()
+	}
+	for _, host := range moved {
+		successor := w.addHostToSite(random, host.site)
+		w.swapImages(host, successor)
+		w.runWhileOff(func() error {
+			w.moveDamage(host.directory, successor.directory)
+			host.isRetired.Store(true)
+			host.isListed.Store(false)
+			return cmp.Or(os.RemoveAll(successor.directory), os.Rename(host.directory, successor.directory))
+		}, successor)
+	}
+	w.sleep(drawDuration(random, 3*time.Second))
+	for _, operator := range w.operators {
+		w.requireCommand(operator, "up", "--hosts", w.writeHostsFile(operator), "--timeout=1m")
+	}
+	if running := w.listRunningNodes(); len(running) > 0 {
+		w.openPool(running)
+	}
+}
+
+// drainByControlFile requires the same hand-over of a node that no command has prepared a successor for.
+func (w *world) drainByControlFile(random *rand.Rand) {
+	leaver, _ := w.drawNodeDirectory(random)
+	running := w.findProcess(leaver.name)
+	control, err := statefile.ReadJSON[map[string]any](running.config.ControlFile)
+	if w.requireSuccess(err); err != nil || w.mayLedgerCommandFail() {
+		return
+	}
+	w.requireOperator()
+	control["drain"] = true
+	w.requireSuccess(leaver.machine.ChangeDisk(func() error { return statefile.WriteJSON(vfs.OS{}, running.config.ControlFile, control) }))
+	running.Signal(syscall.SIGHUP)
+	if !w.waitUntil(resumeTimeout, func() bool { return isClosed(running.Exited()) }) {
+		w.fail("resume", "%s does not finish the drain that its control file requests", leaver.name)
+	}
+	w.checkHandOver([]string{leaver.name})
+	w.requireCommand(w.operators[0], "drain", leaver.name)
 }
 
 // swapImages lets the images follow their disks. Otherwise a restore would clone a running host.

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -10,8 +11,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/audit"
 	"rowena.example/snownet/internal/verify/finding"
@@ -21,6 +24,7 @@ import (
 const (
 	commandAccountCount = accountCount - clientAccountCount
 	replayRowCount      = 12
+	uncheckedExitStatus = 3
 )
 
 // ledgerUse is what the test knows of one operator's use of the ledger. The world's mutex guards it.
@@ -36,6 +40,7 @@ func listLedgerCommands() []action {
 		{name: "transfer", weight: 3, run: func(w *world, random *rand.Rand) { w.runTransfer(random, drawElement(random, w.operators...)) }},
 		{name: "export", weight: 2, run: (*world).runExport},
 		{name: "replay", weight: 3, run: (*world).runReplay},
+		{name: "audit-outage", weight: 5, isExclusive: true, needsIntactLabels: true, run: (*world).auditOutage},
 		{name: "audit", weight: 2, run: func(w *world, random *rand.Rand) {
 			w.runAudit(drawElement(random, w.operators...), "--follow", "--probe-rate=0", "--duration", drawFaultDuration(random).String())
 		}},
@@ -118,31 +123,41 @@ func (w *world) runExport(random *rand.Rand) {
 	operator, epoch := drawElement(random, w.operators...), readLocked(w, w.chain.getEpoch)
 	path := filepath.Join(operator.Root, fmt.Sprint(random.Uint32(), ".csv"))
 	w.operate(random, operation{arguments: []string{"ledger", "export", path, "--timeout=20s"}, operator: operator, mayFail: w.mayLedgerCommandFail(), handleExit: func(finished *command) {
-		var summary struct{ Height uint64 }
-		if !finished.hasSucceeded() || !finished.decodeOutput(&summary) {
-			return
-		}
-		var balances []string
-		for _, row := range w.readRows(path) {
-			balances = append(balances, row["balance"])
-		}
-		w.claimInEpoch("P5", finished, epoch, summary.Height, func(c *referenceChain) error {
-			if expected := c.getBlock(summary.Height).balances; fmt.Sprint(balances) != fmt.Sprint(expected) {
-				return fmt.Errorf("it has the balances %v at height %d, expected %v", balances, summary.Height, expected)
-			}
-			return nil
-		})
+		w.checkExportedBalances(finished, path, epoch)
 	}})
+}
+
+func (w *world) checkExportedBalances(finished *command, path string, epoch uint32) {
+	var summary struct{ Height uint64 }
+	if !finished.hasSucceeded() || !finished.decodeOutput(&summary) {
+		return
+	}
+	var balances []string
+	for _, row := range w.readRows(path) {
+		balances = append(balances, row["balance"])
+	}
+	w.claimInEpoch("P5", finished, epoch, summary.Height, func(c *referenceChain) error {
+		if expected := c.getBlock(summary.Height).balances; fmt.Sprint(balances) != fmt.Sprint(expected) {
+			return fmt.Errorf("it has the balances %v at height %d, expected %v", balances, summary.Height, expected)
+		}
+		return nil
+	})
+}
+
+// writeTrace returns the path of a new trace of replayRowCount funded payments.
+func (w *world) writeTrace(random *rand.Rand, operator *computer) string {
+	path, trace := filepath.Join(operator.Root, fmt.Sprint(random.Uint32(), ".csv")), "from,to,amount\n"
+	for range replayRowCount {
+		trace += fmt.Sprintf("%s,%d,%d\n", drawCommandAccount(random), random.IntN(clientAccountCount), 1+random.IntN(100))
+	}
+	w.requireSuccess(os.WriteFile(path, []byte(trace), 0o600))
+	return path
 }
 
 // runReplay sends a trace, compares its results with the reference, and has them audited.
 func (w *world) runReplay(random *rand.Rand) {
 	operator, epoch := drawElement(random, w.operators...), readLocked(w, w.chain.getEpoch)
-	tracePath, trace := filepath.Join(operator.Root, fmt.Sprint(random.Uint32(), ".csv")), "from,to,amount\n"
-	for range replayRowCount {
-		trace += fmt.Sprintf("%s,%d,%d\n", drawCommandAccount(random), random.IntN(clientAccountCount), 1+random.IntN(100))
-	}
-	w.requireSuccess(os.WriteFile(tracePath, []byte(trace), 0o600))
+	tracePath := w.writeTrace(random, operator)
 	resultsPath := tracePath + ".results"
 	arguments := []string{"replay", tracePath, "--rate", drawElement(random, "2", "20"), "--results", resultsPath, "--drain-timeout=20s"}
 	w.operate(random, operation{arguments: arguments, operator: operator, mayFail: w.mayLedgerCommandFail(), handleExit: func(finished *command) {
@@ -191,6 +206,55 @@ func (w *world) runAudit(operator *computer, flags ...string) (hasFailedP1, hasR
 	return hasFailedP1, true
 }
 
+// auditOutage stalls the chain during a replay, by a cause that the audit can know, and then restarts the nodes.
+// The audit must report no violation.
+func (w *world) auditOutage(random *rand.Rand) {
+	if !w.hasWholeHistory() || readLocked(w, func() bool { return w.hasRunFaultyRelease || w.hasNewRules }) {
+		return
+	}
+	operator, running := w.operators[0], shuffleSlice(random, w.listRunningNodes())
+	resultsPath, victims := w.writeTrace(random, operator)+".results", running[:(len(running)+1)/2]
+	var names []string
+	for _, victim := range victims {
+		names = append(names, victim.config.Name)
+	}
+	w.requireOperator()
+	endExemption := w.exemptFromLatency()
+	defer endExemption()
+	replay := w.startCommand(operator, "replay", strings.TrimSuffix(resultsPath, ".results"), "--rate=3", "--results", resultsPath, "--drain-timeout=4s")
+	w.sleep(time.Second + drawDuration(random, time.Second))
+	cause := drawElement(random, "crash", "crash", "reboot", "kill", "pause", "partition")
+	w.writeLine("test", "%s of %v", cause, names)
+	for _, victim := range victims {
+		if cause == "reboot" && w.hostCount > 0 {
+			victim.Machine.CutPower()
+		} else if cause == "crash" || cause == "reboot" {
+			victim.Signal(killSignal)
+		}
+	}
+	isLogged := cause != "crash" && cause != "reboot"
+	if isLogged {
+		w.requireCommand(operator, append([]string{"fault", cause}, names...)...)
+	}
+	replay.wait()
+	w.waitForAgents(w.listHosts(false))
+	w.sleep(stopCheckDelay)
+	if random.IntN(3) == 0 {
+		w.startCommand(operator, append([]string{"fault", "pause"}, names...)...).wait()
+	}
+	w.requireCommand(operator, "down")
+	w.requireCommand(operator, "up")
+	w.restoreHealth()
+	w.requireNoViolation(w.startCommand(operator, "audit", "--results", resultsPath))
+}
+
+// requireNoViolation permits only a pass, or a lack of evidence.
+func (w *world) requireNoViolation(started *command) {
+	if !started.wait() && w.ctx.Err() == nil && started.Wait() != uncheckedExitStatus {
+		w.fail("command", "%s has failed: %s", started, started.stdout.String())
+	}
+}
+
 // noteRecovery records whether an episode's first recovery has dropped the last answer of its operator.
 func (w *world) noteRecovery(operator *computer, finished *command) {
 	var report struct {
@@ -199,10 +263,26 @@ func (w *world) noteRecovery(operator *computer, finished *command) {
 		Height      uint64
 	}
 	if finished.decodeOutput(&report) && report.StartsEpoch {
+		w.checkDroppedCount(operator)
 		w.runLocked(func() {
 			use := &operator.ledgerUse
 			use.hasDroppedAnswer = use.hasDroppedAnswer || w.episode.recoveryCount == 1 && use.answered.Epoch < report.Epoch && use.answered.Height >= report.Height
 		})
+	}
+}
+
+// checkDroppedCount fails if the last recovery of operator has logged dropped blocks in an episode that has lost no disk.
+func (w *world) checkDroppedCount(operator *computer) {
+	contents, _ := os.ReadFile(filepath.Join(operator.directory, "events.jsonl")) // A power loss may have removed it.
+	var last events.Event
+	for line := range bytes.Lines(contents) {
+		var event events.Event
+		if json.Unmarshal(line, &event) == nil && event.Action == events.Recover {
+			last = event
+		}
+	}
+	if episode := w.getEpisode(); last.DroppedBlockCount > 0 && episode.destroyedDiskCount == 0 && !episode.hasDiskFault && !w.hasRivalBranch.Load() {
+		w.fail("command", "the recovery of %s has logged %d dropped blocks, although no disk was lost", operator.Name, last.DroppedBlockCount)
 	}
 }
 

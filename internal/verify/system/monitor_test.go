@@ -1,6 +1,8 @@
 package system
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -68,11 +70,13 @@ func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool
 	return status, isUp
 }
 
-// checkExitIsJustified fails if a node has exited with err in an episode without a fault of a disk.
-func (w *world) checkExitIsJustified(config nodeconfig.Config, err error) {
+// checkExitIsJustified fails if a node has exited with err in an episode without a fault of a disk, or for lack of space after it has loaded its state.
+func (w *world) checkExitIsJustified(config nodeconfig.Config, hasStarted bool, err error) {
 	w.runLocked(func() {
 		if _, isDamaged := w.blocks.damaged[config.DataDirectory]; !isDamaged && !w.episode.hasDiskFault && w.episode.destroyedDiskCount == 0 {
 			w.failLocked("resume", "%s has exited on a working disk: %v", config.Name, err)
+		} else if errors.Is(err, syscall.ENOSPC) && hasStarted {
+			w.failLocked("resume", "%s has exited instead of waiting for free space: %v", config.Name, err)
 		}
 	})
 }

@@ -157,7 +157,7 @@ func (w *world) runNode(ctx context.Context, self *machine.Process, release stri
 	}
 	err = started.Run(ctx)
 	if err != nil && !isClosed(self.Exited()) {
-		w.checkExitIsJustified(config, err)
+		w.checkExitIsJustified(config, started.GetStatus().Rules != nil, err)
 	}
 	return err
 }
@@ -204,6 +204,12 @@ func (w *world) listRunningNodes() []*nodeProcess {
 	})
 }
 
+// findProcess returns the latest process of a node that has run.
+func (w *world) findProcess(name string) *nodeProcess {
+	started := filterSlice(readLocked(w, func() []*nodeProcess { return w.nodes }), func(other *nodeProcess) bool { return !other.isRestored && other.config.Name == name })
+	return started[len(started)-1]
+}
+
 func (w *world) waitForAgents(hosts []*computer) {
 	w.waitUntil(resumeTimeout, func() bool {
 		return !slices.ContainsFunc(hosts, func(host *computer) bool { return findAgent(host) == nil })
@@ -234,6 +240,7 @@ func (w *world) startCommand(operator *computer, arguments ...string) *command {
 		if w.commandCount++; arguments[0] == "recover" {
 			w.episode.recoveryCount++
 		}
+		w.hasDiscard = w.hasDiscard || arguments[0] == "discard"
 	})
 	if !slices.Contains(arguments, "--dir") {
 		arguments = append(slices.Clip(arguments), "--dir", operator.directory)
@@ -275,6 +282,7 @@ func (c *command) getErrorText() string {
 func (w *world) requireCommand(operator *computer, arguments ...string) *command {
 	started := w.startCommand(operator, arguments...)
 	if !started.wait() {
+		w.writeLine("test", "%s has printed: %s", started, started.stdout.String())
 		w.fail("command", "%s has failed: %s", started, started.getErrorText())
 	}
 	return started

@@ -182,6 +182,9 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	if episode := w.getEpisode(); !hasQuorum && (episode.hasRecovery || episode.destroyedDiskCount > 0) {
 		w.recoverChain(operator, status, round)
 		return false
+	} else if episode.hasRecovery && round > 1 && len(status.listNames(func(listed nodeStatus) bool { return strings.Contains(listed.Reason, "was recovered into epoch") })) > 0 {
+		w.recoverChain(operator, status, round, "--force") // An interrupted recovery has announced its epoch to a minority.
+		return false
 	}
 	diverged := status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged })
 	for _, directory := range filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive && slices.Contains(diverged, other.name) }) {
@@ -220,7 +223,8 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	for _, missing := range status.MissingHeights.Subtract(status.MissingHeights.Subtract(lost)) {
 		run(slices.Concat([]string{"discard", fmt.Sprint(missing.First, "-", missing.Last)}, []string{"--force"}[:min(round/2, 1)])...)
 	}
-	return isUp && len(unfinished) == 0 && len(status.MissingHeights) == 0
+	// Only an archive node copies the blocks of a drained one.
+	return isUp && len(unfinished) == 0 && (len(status.MissingHeights) == 0 || w.archiveCount == 0 && len(status.MissingHeights.Subtract(lost)) > 0)
 }
 
 // recordUnprovableHeights counts the withheld heights of one span as lost, if its last block is and no disk has its ID list.
@@ -264,13 +268,20 @@ func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) 
 			w.fail("resume", "the disk of %s is unavailable, although no fault has destroyed it: %s", listed.Name, listed.Reason)
 		}
 		if isDamaged && listed.Disk.Reason != "missing" {
-			for _, directory := range storage.ListLabeledDirectories(listed.DataDirectory) {
-				w.requireSuccess(os.RemoveAll(filepath.Join(directory, storage.LabelFileName)))
-			}
+			w.removeLabels(listed.DataDirectory)
 		}
 		w.changeEpisode(func(e *episodeState) { e.hasRecovery = true }) // The adoption replaces a key.
 		w.runLocked(func() { delete(w.blocks.damagedLabels, listed.Name) })
 		run("up", "--adopt", listed.Name, "--timeout=10s")
+	}
+}
+
+// undecodableLabelPattern matches the data directory of a label that a command cannot read.
+var undecodableLabelPattern = regexp.MustCompile(`decode (\S+/data)\S*/label`)
+
+func (w *world) removeLabels(dataPath string) {
+	for _, directory := range storage.ListLabeledDirectories(dataPath) {
+		w.requireSuccess(os.RemoveAll(filepath.Join(directory, storage.LabelFileName)))
 	}
 }
 
@@ -290,8 +301,8 @@ func (w *world) recordSurvivingHeight() {
 }
 
 // recoverChain declares more in each round: the lost hosts, the replaced disks, and then --force.
-func (w *world) recoverChain(operator *computer, status networkStatus, round int) {
-	flags := w.listDestroyedFlags()
+func (w *world) recoverChain(operator *computer, status networkStatus, round int, flags ...string) {
+	flags = append(flags, w.listDestroyedFlags()...)
 	if round > 0 {
 		for _, name := range status.listNames(func(listed nodeStatus) bool { return len(listed.ReplacedInstances) > 0 }) {
 			flags = append(flags, "--destroyed", name)
@@ -304,13 +315,38 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	flags = append(flags, "--timeout=2m")
 	started := w.startCommand(operator, w.formatRecovery(flags...)...)
 	if started.wait() {
+		w.checkHistoryIsServed(started)
 		return
 	}
 	if branches := branchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(branches) > 0 && w.hasRivalBranch.Load() {
 		newest := slices.MaxFunc(branches, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a[2]), len(b[2])), cmp.Compare(a[2], b[2])) })
+		if index := slices.IndexFunc(branches, func(branch []string) bool { return w.abandonedHead != "" && branch[1] != w.abandonedHead }); index >= 0 {
+			newest = branches[index]
+		}
 		w.startCommand(operator, w.formatRecovery(append(flags, "--keep", newest[1])...)...).wait()
+	} else if match := undecodableLabelPattern.FindStringSubmatch(started.getErrorText()); match != nil && w.isDamaged(match[1]) {
+		w.removeLabels(match[1]) // The restored directory of a node without a record cannot be adopted.
 	} else if round > 1 {
 		w.removeSupersededData(started.getErrorText())
+	}
+}
+
+// checkHistoryIsServed requires that finished has brought back the blocks of drained nodes, without a further command.
+func (w *world) checkHistoryIsServed(finished *command) {
+	height := readLocked(w, w.chain.getHeight)
+	var missing heights
+	if w.archiveCount > 0 && !w.hasRivalBranch.Load() && !w.waitUntil(settleTimeout, func() bool {
+		running := w.listRunningNodes()
+		w.checkLastCopies()
+		return readLocked(w, func() bool {
+			missing = newHeights(1, min(height, w.chain.getHeight()))
+			for _, holder := range running {
+				missing = missing.Subtract(holder.status.HistoryRanges)
+			}
+			return len(missing) == 0 || len(w.blocks.lost)+len(w.blocks.damaged) > 0
+		})
+	}) {
+		w.fail("command", "%s has succeeded, but no node serves heights %s, which a disk holds", finished, missing)
 	}
 }
 
@@ -411,8 +447,13 @@ func (w *world) checkDeletion() {
 	}
 	w.waitForAgents(w.listHosts(false)) // The command only reports an unreachable host whose nodes have drained.
 	w.sleep(time.Second)
+	replay := w.startCommand(w.operators[0], "replay", w.writeTrace(w.random, w.operators[0]), "--rate=0.2")
+	w.sleep(time.Second)
 	w.requireCommand(w.operators[0], "down", "--delete")
 	w.sleep(stopCheckDelay)
+	if !w.waitUntil(settleTimeout, func() bool { return isClosed(replay.Exited()) }) {
+		w.fail("command", "%s outlives 'down --delete'", replay)
+	}
 	if err := w.checkProcesses("no node", func(*nodeProcess) bool { return false }); err != nil {
 		w.fail("command", "after 'down --delete', %v", err)
 	}

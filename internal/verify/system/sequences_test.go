@@ -19,7 +19,7 @@ func listSequences() []action {
 		{name: "drop-blocks", weight: 4, isExclusive: true, run: (*world).dropBlocks},
 		{name: "lose-all-but-leaver", weight: 3, isExclusive: true, run: (*world).loseAllButLeaver},
 		{name: "work-without-archive", weight: 3, isExclusive: true, run: (*world).workWithoutArchive},
-		{name: "delete-hidden-disk", weight: 3, isExclusive: true, run: (*world).deleteHiddenDisk},
+		{name: "delete-hidden-disk", weight: 3, isExclusive: true, mayLackSuccessor: true, run: (*world).deleteHiddenDisk},
 		{name: "hide-quorum", weight: 4, isExclusive: true, run: (*world).hideQuorum},
 		{name: "lose-successor", weight: 5, isExclusive: true, run: (*world).loseSuccessor},
 		{name: "delete-beside-damage", weight: 4, isExclusive: true, run: (*world).deleteBesideDamage},
@@ -224,7 +224,8 @@ func (w *world) hideQuorum(random *rand.Rand) {
 		defer w.links.addFault(fault)()
 	} else {
 		for _, directory := range hidden {
-			defer w.unmount(directory.machine, filepath.Join(directory.path, drawElement(random, "data", "data", "data/log", "")))()
+			unmount := drawElement(random, w.unmount, w.unmountLinkTarget)
+			defer unmount(directory.machine, filepath.Join(directory.path, drawElement(random, "data", "data", "data/log", "")))()
 		}
 	}
 	w.sleep(drawFaultDuration(random))

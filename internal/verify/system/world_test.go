@@ -24,7 +24,8 @@ import (
 
 const (
 	// The SDK's clients pay from the first clientAccountCount accounts.
-	accountCount, clientAccountCount = 52, 48
+	accountCount, clientAccountCount = 54, 48
+	clientAccountRange               = "0-47"
 	openingBalance                   = 1_000_000
 	agentPort                        = 7400
 	// networkDirectoryName is the --dir of a machine's agent or commands.
@@ -97,6 +98,8 @@ type world struct {
 	tickCount *atomic.Uint64
 	// faultyRolloutCount is at most 1 until the remedies, so that the faulty nodes are a minority.
 	faultyRolloutCount atomic.Int32
+	// abandonedHead is the last block of a drained node that a restore of the whole network has missed.
+	abandonedHead string
 	// hasRivalBranch is set once a disk may hold dropped blocks. A drained node keeps them beyond the episode.
 	hasRivalBranch atomic.Bool
 	workers        sync.WaitGroup
@@ -126,6 +129,12 @@ type world struct {
 	// hasNewRules is set once nextRuleVersion may be requested, which the faulty releases lack.
 	hasNewRules  bool
 	commandCount int
+	// hasLostDisk is set after an episode that has destroyed a disk.
+	hasLostDisk bool
+	// hasDiscard is set once a 'discard' has started, without which a network with archive nodes calls nothing pruned.
+	hasDiscard bool
+	// configuredRetention is the value of the last 'restart --all --retention', or 0 unless that has succeeded.
+	configuredRetention int64
 }
 
 func newWorld(t *testing.T, seed uint64, directory string, tickCount *atomic.Uint64) *world {
@@ -168,9 +177,12 @@ func (w *world) addComputer(name string) *computer {
 
 // addHost starts a new machine with an agent, which it restarts after each exit and each power loss.
 func (w *world) addHost(random *rand.Rand) *computer {
-	index := len(w.listHosts(true))
-	host := w.addComputer(fmt.Sprint("host", index))
-	host.site = fmt.Sprint("site", index%w.siteCount)
+	return w.addHostToSite(random, fmt.Sprint("site", len(w.listHosts(true))%w.siteCount))
+}
+
+func (w *world) addHostToSite(random *rand.Rand, site string) *computer {
+	host := w.addComputer(fmt.Sprint("host", len(w.listHosts(true))))
+	host.site = site
 	host.isListed.Store(true)
 	credential, err := os.ReadFile(filepath.Join(w.operators[0].directory, "credential.pem"))
 	w.requireSuccess(cmp.Or(err, os.WriteFile(filepath.Join(host.Root, "credential.pem"), credential, 0o600)))
@@ -260,7 +272,7 @@ func (w *world) run(runEpisodes func(*world)) {
 func (w *world) createNetwork() {
 	arguments := []string{
 		"up", "--nodes", fmt.Sprint(w.nodeCount), "--accounts", fmt.Sprint(accountCount), "--balance", fmt.Sprint(openingBalance), "--archive", fmt.Sprint(w.archiveCount),
-		"--depth", fmt.Sprint(w.depth), "--snapshot-interval", fmt.Sprint(w.snapshotInterval), "--eviction-timeout", w.evictionTimeout.String(),
+		"--depth", fmt.Sprint(w.depth), "--snapshot-interval", fmt.Sprint(w.snapshotInterval), "--eviction-timeout", w.evictionTimeout.String(), "--client-accounts", clientAccountRange,
 	}
 	for index := range w.storeCount {
 		arguments = append(arguments, "--history-store", ensureDirectory(filepath.Join(w.directory, fmt.Sprint("store", index))))

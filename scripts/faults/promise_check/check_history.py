@@ -30,7 +30,7 @@ def list_backups(evidence: Evidence) -> list[Command]:
 
 
 def get_restored_height(evidence: Evidence) -> int:
-    return int(list_backups(evidence)[-1].output["height"])
+    return max((int(backup.output["height"]) for backup in list_backups(evidence)), default=0)
 
 
 def list_restored_exchanges(evidence: Evidence, purpose: str) -> list[Exchange]:
@@ -50,9 +50,9 @@ def check_restored_state(evidence: Evidence) -> Iterator[Case]:
     ledger, blocks = Ledger(), evidence.chain[: get_restored_height(evidence)]
     for block in blocks:
         ledger.execute_block(block)
-    expected = [(block["id"], block["transfers"]) for block in blocks]
+    expected = [(block["id"], block["transfers_hash"]) for block in blocks]
     for exchange in list_restored_exchanges(evidence, "restored_chain"):
-        is_equal = [(block.get("id"), block.get("transfers")) for block in exchange.documents] == expected
+        is_equal = [(block.get("id"), block.get("transfers_hash")) for block in exchange.documents] == expected
         yield PASSED if is_equal else Case(f"{exchange.describe()} served {len(exchange.documents)} lines that differ from the chain")
     for exchange in list_restored_exchanges(evidence, "restored_accounts"):
         yield PASSED if exchange.status == 200 and matches_ledger(exchange, ledger) else Case(f"{exchange.describe()} differs from the model")

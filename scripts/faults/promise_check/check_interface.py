@@ -1,5 +1,6 @@
 """The form of the API's responses, the documented limits, and the guarantees of the commands."""
 
+import itertools
 from collections.abc import Iterator
 
 import harness
@@ -60,9 +61,10 @@ def check_errors(evidence: Evidence) -> Iterator[Case]:
 
 
 def may_end_early(evidence: Evidence, stream: Exchange) -> bool:
-    """Reports whether the node was stopping or had to catch up, by its last heartbeat or because it had been paused."""
+    """Reports whether the node was stopping or had to catch up, by its heartbeats since it last served or because it had been paused."""
     healths = [line["health"] for line in stream.documents if "health" in line]
-    return healths[-1] in ("draining", "catching_up", "diverged") or any(
+    latest_healths = itertools.takewhile(lambda health: health != "serving", reversed(healths))
+    return any(health in ("draining", "catching_up", "diverged") for health in latest_healths) or any(
         fault.action == "pause" and stream.node in fault.nodes and fault.repair_time < stream.answered_time < fault.end_time + 1
         for fault in evidence.record.faults
     )

@@ -6,7 +6,7 @@ from harness import Document
 
 from .check_progress import STALL_DETECTION_SECONDS, list_partitions
 from .evidence import PASSED, READ_PURPOSES, Case, Evidence
-from .record import FINAL_STATUSES, Exchange, Position
+from .record import CHAIN_PURPOSES, FINAL_STATUSES, Exchange, Position
 
 
 def get_requested_position(exchange: Exchange) -> Position:
@@ -17,7 +17,7 @@ def scan_answers(exchange: Exchange) -> Iterator[tuple[Document, int, str | None
     """Yields each read, block and outcome of a response, with the height on which it depends and its position."""
     if exchange.status == 200 and exchange.purpose in READ_PURPOSES:
         yield from ((read, read["accepted_height"], read.get("position")) for read in exchange.documents)
-    elif exchange.purpose in ("blocks", "final_chain"):
+    elif exchange.purpose in ("blocks", *CHAIN_PURPOSES):
         yield from ((block, block["height"], block.get("position")) for block in exchange.documents if "id" in block)
     elif exchange.status == 200 and exchange.path.endswith("/stream"):
         position = None

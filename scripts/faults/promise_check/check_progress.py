@@ -11,7 +11,7 @@ LATENCY_LIMIT_SECONDS = 2
 RESUME_LIMIT_SECONDS = 3
 # A started node counts as up once it serves, or after this long.
 START_LIMIT_SECONDS = 30
-# docs/membership.md: a silent peer is suspected after at most 2 s. docs/metrics.md: the verdict is at most 100 ms old.
+# docs/membership.md: a silent peer is suspected after at most 2 s. The health verdict is at most 100 ms old.
 STALL_DETECTION_SECONDS = 2.1
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from .evidence import PASSED, READ_PURPOSES, Case, Evidence
 from .ledger import Ledger, Outcome, parse_block_transfer
-from .record import FINAL_STATUSES, OPENING_BALANCE, Exchange, Payment
+from .record import CHAIN_PURPOSES, FINAL_STATUSES, OPENING_BALANCE, Exchange, Payment
 
 
 def build_expected_result(transfer_id: str, outcome: Outcome, genesis_hash: str) -> tuple[str, int, str | None, str | None]:
@@ -121,10 +121,10 @@ def check_chains_agree(evidence: Evidence) -> Iterator[Case]:
     """P2: every block that a node served, and every head and digest that it reported, is the same as in the final chain."""
     block_ids = [evidence.genesis_hash, *(block["id"] for block in evidence.chain)]
     digests: dict[int, str] = {}
-    for exchange in evidence.list_successes("blocks", "final_chain"):
+    for exchange in evidence.list_successes("blocks", *CHAIN_PURPOSES):
         for block in (document for document in exchange.documents if "id" in document):
             [expected] = evidence.chain[block["height"] - 1 : block["height"]] or [{}]
-            is_equal = all(block[field] == expected.get(field) for field in ("id", "parent_id", "digest", "transfers"))
+            is_equal = all(block[field] == expected.get(field) for field in ("id", "parent_id", "digest", "transfers_hash"))
             yield PASSED if is_equal else Case(f"{exchange.describe()} served another block {block['height']}")
     for exchange in evidence.list_successes("status"):
         status = exchange.documents[0]
@@ -143,7 +143,7 @@ def check_chains_agree(evidence: Evidence) -> Iterator[Case]:
 
 def check_archives_are_complete(evidence: Evidence) -> Iterator[Case]:
     """Three archive nodes hold every block at the end, although one was wiped and one was drained."""
-    exchanges = [exchange for exchange in evidence.record.exchanges if exchange.purpose == "final_chain"]
+    exchanges = [exchange for exchange in evidence.record.exchanges if exchange.purpose in CHAIN_PURPOSES]
     yield PASSED if len(exchanges) == 3 else Case(f"there are {len(exchanges)} archive nodes, expected one for each of 3 sites")
     for exchange in exchanges:
         heights, last_height = [block.get("height") for block in exchange.documents], int(exchange.path.rpartition("to=")[2])
@@ -153,7 +153,6 @@ def check_archives_are_complete(evidence: Evidence) -> Iterator[Case]:
 def check_only_submitted_transfers_execute(evidence: Evidence) -> Iterator[Case]:
     """No block holds a transfer that was never scheduled, such as the valid member of an invalid batch."""
     scheduled_ids = {transfer_id for group in evidence.record.groups for transfer_id in group.transfer_ids}
-    scheduled_ids.update(row["id"] for row in evidence.list_replay_rows())
     for block in evidence.chain:
         for transfer in block["transfers"]:
             is_scheduled = parse_block_transfer(transfer).format_id(evidence.genesis_hash) in scheduled_ids

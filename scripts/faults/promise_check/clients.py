@@ -204,6 +204,11 @@ class Clients:
     async def read_block(self) -> None:
         await self.router.choose_any_node().send_request("blocks", f"/v1/blocks/{self.random.randint(1, self.highest_height)}")
 
+    async def read_statement(self) -> None:
+        """Reads a page of a busy or a quiet account, from any height."""
+        account, height = self.random.randrange(10 ** self.random.randint(1, 4)), self.random.randint(1, self.highest_height)
+        await self.router.choose_any_node().send_request("statement", f"/v1/accounts/{account}/transfers?limit=20&after={height}-0")
+
     async def read_supply(self) -> None:
         await self.router.choose_any_node().send_request("supply", "/v1/supply")
 
@@ -235,6 +240,7 @@ class Clients:
             (self.read_at_position, 20),
             (self.submit_at_foreign_position, 5),
             (self.read_block, 4),
+            (self.read_statement, 2),
             (self.read_supply, 2),
             (self.send_invalid_request, 2),
         ):

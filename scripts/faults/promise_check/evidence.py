@@ -10,7 +10,7 @@ from typing import NamedTuple
 from harness import Document
 
 from .ledger import Ledger
-from .record import FINAL_STATUSES, Exchange, Record, is_confirmed_outcome
+from .record import FINAL_STATUSES, REFERENCE_CHAIN_PURPOSE, Exchange, Record, is_confirmed_outcome
 
 READ_PURPOSES = ("account", "supply", "final_accounts")
 
@@ -47,8 +47,8 @@ class Evidence:
 
     @functools.cached_property
     def chain(self) -> list[Document]:
-        """The blocks from height 1 that the first archive node served after the last restart."""
-        return [block for block in self.list_successes("final_chain")[0].documents if "id" in block]
+        """The blocks from height 1 that the first archive node served after the last restart, with the transfers of the script's accounts."""
+        return [block for block in self.list_successes(REFERENCE_CHAIN_PURPOSE)[0].documents if "id" in block]
 
     @functools.cached_property
     def ledger(self) -> Ledger:
@@ -77,9 +77,6 @@ class Evidence:
 
     def get_answer_time(self, transfer_id: str) -> float:
         return self.confirmation_times.get(transfer_id, math.inf)
-
-    def list_replay_rows(self) -> list[dict[str, str]]:
-        return [row for replay in self.record.replays for row in replay.rows]
 
     @functools.cached_property
     def process_start_times(self) -> dict[str, list[float]]:

@@ -1,4 +1,4 @@
-"""The faults that the CLI cannot inject: a release with a wrong ledger, and a restored or damaged disk."""
+"""The faults that the CLI cannot inject: a release with a wrong ledger, a second build, and a restored or damaged disk."""
 
 import json
 import pathlib
@@ -10,16 +10,26 @@ RULES_PATH = REPOSITORY_ROOT / "internal/payments/ledger/rules.go"
 CORRECT_STATEMENT, FAULTY_STATEMENT = "return chain.InsufficientFunds", "return chain.Accepted"
 
 
+def build_binary(output_directory: pathlib.Path, build_flag: str) -> pathlib.Path:
+    binary_path = output_directory / "snownet"
+    subprocess.run(["go", "build", build_flag, "-o", binary_path, "./cmd/snownet"], cwd=REPOSITORY_ROOT, check=True)
+    return binary_path
+
+
 def build_faulty_release(output_directory: pathlib.Path) -> pathlib.Path:
     """Builds this repository with a ledger that calls an overdraft accepted, and returns the binary's path."""
     source = RULES_PATH.read_text()
     if (match_count := source.count(CORRECT_STATEMENT)) != 1:
         raise RuntimeError(f"{RULES_PATH} has {CORRECT_STATEMENT!r} {match_count} times, expected 1")
-    source_path, overlay_path, binary_path = (output_directory / name for name in ("rules.go", "overlay.json", "snownet"))
+    source_path, overlay_path = output_directory / "rules.go", output_directory / "overlay.json"
     source_path.write_text(source.replace(CORRECT_STATEMENT, FAULTY_STATEMENT))
     overlay_path.write_text(json.dumps({"Replace": {str(RULES_PATH): str(source_path)}}))
-    subprocess.run(["go", "build", "-overlay", overlay_path, "-o", binary_path, "./cmd/snownet"], cwd=REPOSITORY_ROOT, check=True)
-    return binary_path
+    return build_binary(output_directory, f"-overlay={overlay_path}")
+
+
+def build_next_release(output_directory: pathlib.Path) -> pathlib.Path:
+    """Builds this repository into a binary with other bytes, so that it takes no signature verdict of the first."""
+    return build_binary(output_directory, "-ldflags=-s -buildid=next")
 
 
 def back_up_directories(directories: list[pathlib.Path], backup_directory: pathlib.Path) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from harness import Document
 
-from . import check_freshness, check_history, check_interface, check_positions, check_progress, check_replay, check_safety
+from . import check_freshness, check_history, check_interface, check_positions, check_progress, check_replay, check_safety, check_statements
 from .evidence import Check, Evidence
 from .record import Exchange, Fault, Position
 
@@ -174,17 +174,33 @@ def confirm_stalled_read(evidence: Evidence) -> None:
 
 
 def alter_replay_height(evidence: Evidence) -> None:
-    row = evidence.list_replay_rows()[0]
-    row["height"] = str(int(row["height"]) + 1)
+    rows = evidence.record.rows
+    rows[0] = rows[0]._replace(height=rows[0].height + 1)
+
+
+def leave_row_pending(evidence: Evidence) -> None:
+    evidence.record.rows[0] = evidence.record.rows[0]._replace(status="pending")
+
+
+def accept_replay_loser(evidence: Evidence) -> None:
+    evidence.record.rows.append(next(row for row in evidence.record.rows if row.status == "rejected")._replace(status="accepted"))
 
 
 def delay_replay_row(evidence: Evidence) -> None:
-    check_replay.list_covered_rows(evidence)[-1]["latency_ms"] = "2001"
+    evidence.record.rows.append(check_replay.list_covered_rows(evidence)[-1]._replace(latency_ms=2001))
+
+
+def report_forgery(evidence: Evidence) -> None:
+    find_exchange(evidence, "status").documents[0]["forgeries"] = [{"height": 1}]
 
 
 def end_replay_early(evidence: Evidence) -> None:
-    rows = evidence.record.replays[0].rows
+    rows = evidence.record.rows
     del rows[len(rows) // 2 :]
+
+
+def skip_statement_entry(evidence: Evidence) -> None:
+    del find_exchange(evidence, "statement", 200, lambda exchange: len(exchange.documents[0]["transfers"]) > 1).documents[0]["transfers"][0]
 
 
 def discard_height(evidence: Evidence) -> None:
@@ -250,8 +266,12 @@ CHECKS: dict[Check, Mutation] = {
     check_positions.check_foreign_positions: admit_foreign_position,
     check_positions.check_stalled_answers_are_unconfirmed: confirm_stalled_read,
     check_replay.check_replay_answers: alter_replay_height,
+    check_replay.check_replay_is_answered: leave_row_pending,
+    check_replay.check_replay_winners: accept_replay_loser,
+    check_replay.check_verdicts_were_used: report_forgery,
     check_replay.check_replay_latency: delay_replay_row,
     check_replay.check_replay_outlasts_faults: end_replay_early,
+    check_statements.check_statement_pages: skip_statement_entry,
     check_history.check_nothing_is_discarded: discard_height,
     check_history.check_silent_archives_stay_members: remove_silent_archive,
     check_history.check_backups_cover_answers: lower_backup_height,

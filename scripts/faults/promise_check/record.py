@@ -1,16 +1,24 @@
 """The record of a run, and its file format: a version line, then one JSON object for each entry. Times are Unix seconds."""
 
+import csv
 import dataclasses
+import operator
 import pathlib
+import sys
 from typing import BinaryIO, NamedTuple
 
 import orjson
 from harness import Document
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+# The script's clients use the accounts below ACCOUNT_COUNT, and `replay` the others.
+ACCOUNT_COUNT = 40_000
 OPENING_BALANCE = 1_000_000_000
 # A side makes progress with over QUORUM_SHARE of the roster, and P3 applies from MIN_CONNECTED_SHARE.
 QUORUM_SHARE, MIN_CONNECTED_SHARE = 0.55, 0.8
+# Each archive node serves the final chain. Only the first one's blocks keep their transfers.
+REFERENCE_CHAIN_PURPOSE = "reference_chain"
+CHAIN_PURPOSES = (REFERENCE_CHAIN_PURPOSE, "final_chain")
 FINAL_STATUSES = ("accepted", "rejected")
 
 
@@ -75,7 +83,7 @@ class Exchange:
     # The Accepted-Height and Retry-After headers.
     start_height: int | None = None
     retry_after: str | None = None
-    # The body's JSON documents: one for each line of a stream or element of an array, otherwise one.
+    # The body's JSON documents: one for each line of a stream or element of an array, otherwise one. See transport.decode_block for blocks.
     documents: list[Document] = dataclasses.field(default_factory=list)
 
     def list_results(self) -> list[Document]:
@@ -126,10 +134,33 @@ class Fault:
 
 @dataclasses.dataclass
 class Replay:
-    """The summary and the results file of a `replay`, which sends through the Go SDK."""
+    """The summary of a `replay`, which sends through the Go SDK."""
 
     summary: Document
-    rows: list[dict[str, str]]
+
+
+class Row(NamedTuple):
+    """A line of the replay's results file. A pending row has the height 0 and an infinite latency, and an unsent one the time 0."""
+
+    id: str
+    kind: str
+    group: str
+    status: str
+    reason: str
+    winner_id: str
+    height: int
+    sent_time: float
+    latency_ms: float
+
+
+def read_rows(results_path: pathlib.Path) -> list[Row]:
+    with open(results_path, newline="") as file:
+        lines = csv.reader(file)
+        get_fields = operator.itemgetter(*map(next(lines).index, (*Row._fields[:7], "sent_unix_ms", "latency_ms")))
+        return [
+            Row(row_id, sys.intern(kind), group, sys.intern(status), reason, winner_id, int(height or 0), int(sent_ms or 0) / 1000, float(latency_ms or "inf"))
+            for row_id, kind, group, status, reason, winner_id, height, sent_ms, latency_ms in map(get_fields, lines)
+        ]
 
 
 Entry = Group | Exchange | Command | Fault | Replay
@@ -142,6 +173,7 @@ class Record:
     commands: list[Command]
     faults: list[Fault]
     replays: list[Replay]
+    rows: list[Row]
     # The exchanges with the restored network, whose chain differs above the backup.
     restored_exchanges: list[Exchange]
 
@@ -155,7 +187,7 @@ class RecordWriter:
         self.file.write(orjson.dumps({"type": type(entry).__name__, **vars(entry)}) + b"\n")
 
 
-def read_record(path: pathlib.Path) -> Record:
+def read_record(path: pathlib.Path, results_path: pathlib.Path) -> Record:
     entries: dict[str, list[Document]] = {"Group": [], "Exchange": [], "Command": [], "Fault": [], "Replay": []}
     with open(path) as file:
         if (version := orjson.loads(file.readline())["version"]) != FORMAT_VERSION:
@@ -169,5 +201,6 @@ def read_record(path: pathlib.Path) -> Record:
         [Command(**fields) for fields in entries["Command"]],
         [Fault(**fields) for fields in entries["Fault"]],
         [Replay(**fields) for fields in entries["Replay"]],
+        read_rows(results_path),
         [exchange for exchange in exchanges if exchange.purpose.startswith("restored_")],
     )

@@ -6,6 +6,7 @@ import contextlib
 import json
 import pathlib
 import random
+import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
@@ -14,17 +15,21 @@ from harness import Document
 
 from . import injection
 from .clients import Clients
-from .record import MIN_CONNECTED_SHARE, QUORUM_SHARE, Command, Fault, RecordWriter, Replay
+from .record import ACCOUNT_COUNT, MIN_CONNECTED_SHARE, QUORUM_SHARE, REFERENCE_CHAIN_PURPOSE, Command, Fault, RecordWriter, Replay
 from .transport import NodeClient
-from .workload import ACCOUNT_COUNT, Workload
+from .workload import Workload
 
 FAULT_SECONDS, RECOVERY_SECONDS = 5, 5
 # Every wait for the network fails the run after this long. It exceeds the eviction timeout of 60 s.
 WAIT_TIMEOUT_SECONDS = 100
 FINAL_RETRY_COUNT = 200
-FAULTY_RELEASE = "faulty"
-# `replay` adds this share of the rate, on accounts of its own, until it is stopped.
-REPLAY_RATE_SHARE, MAX_REPLAY_SECONDS = 0.5, 3600
+# The number of the replay's busiest accounts that every node is asked for at the end.
+REPLAY_ACCOUNT_SAMPLE = 10_000
+FAULTY_RELEASE, NEXT_RELEASE = "faulty", "next"
+# `replay` runs until it is stopped.
+MAX_REPLAY_SECONDS = 3600
+# The replay stays open loop through the stalls.
+MAX_UNANSWERED_COUNT = 1_500_000
 ARCHIVE_OUTAGE_SECONDS = 20
 
 
@@ -37,10 +42,11 @@ async def wait_until(description: str, condition: Callable[[], Awaitable[bool]])
 
 
 class Schedule:
-    def __init__(self, network: harness.Network, record_writer: RecordWriter, seed: int) -> None:
+    def __init__(self, network: harness.Network, record_writer: RecordWriter, seed: int, has_stalls_last: bool) -> None:
         self.network = network
         self.record_writer = record_writer
         self.seed = seed
+        self.has_stalls_last = has_stalls_last
         self.random = random.Random(seed)
         nodes = network.list_nodes()
         keys = network.run_command("keys", "export", *range(ACCOUNT_COUNT))["keys"]
@@ -48,6 +54,7 @@ class Schedule:
         self.clients.update_nodes(nodes)
         # The node that stays down, during other faults, until it is evicted.
         self.absent_node: str | None = None
+        self.total_rate = 0
         self.drained_names: set[str] = set()
         self.backup_path = str(network.output_directory / "network_backup")
 
@@ -133,16 +140,26 @@ class Schedule:
         await self.stop_nodes("restart during the stall", "kill", "start", [restarted_node], 0)
         await asyncio.sleep(1.5)
 
+    def list_sites(self) -> list[list[str]]:
+        return [[name for name, node in self.clients.nodes.items() if node.site == f"site{index}"] for index in range(3)]
+
     async def inject_outages(self) -> None:
-        names = list(self.clients.nodes)
         for action, repair_action in (("pause", "resume"), ("kill", "start")):
             await self.stop_nodes(f"{action} 20%", action, repair_action, await self.choose_fifth(), FAULT_SECONDS)
             await self.recover_nodes(0)
-        sites = [[name for name in names if self.clients.nodes[name].site == f"site{index}"] for index in range(3)]
         await self.partition_nodes("cut off 20%", [await self.choose_fifth()])
-        await self.partition_nodes("cut off one site", [self.random.choice(sites)])
+        await self.partition_nodes("cut off one site", [self.random.choice(self.list_sites())])
+
+    async def drain_backlog(self) -> None:
+        if self.has_stalls_last:
+            await wait_until("the backlog is decided", self.is_backlog_decided)
+
+    async def inject_stalls(self) -> None:
+        names = list(self.clients.nodes)
         await self.partition_nodes("halves", [self.random.sample(names, len(names) // 2)])
-        await self.partition_nodes("three-way partition", sites[:2], self.disturb_stalled_nodes)
+        await self.drain_backlog()
+        await self.partition_nodes("three-way partition", self.list_sites()[:2], self.disturb_stalled_nodes)
+        await self.drain_backlog()
         await self.stop_nodes("kill all", "kill", "start", names, 1)
         await asyncio.sleep(self.random.uniform(0, 0.6))
         await self.stop_nodes("kill all during the restart", "kill", "start", names, 0)
@@ -199,7 +216,7 @@ class Schedule:
         async with self.record_fault("faulty release", "release", nodes) as fault:
             fault.effective_time = (await self.run_command(*restart_words, FAULTY_RELEASE, expected_exit_status=1)).end_time
             await asyncio.sleep(FAULT_SECONDS)
-            fault.repair_time = (await self.run_command(*restart_words, "default")).begin_time
+            fault.repair_time = (await self.run_command(*restart_words, NEXT_RELEASE)).begin_time
         await self.recover_nodes(0)
 
     async def list_data_directories(self, names: list[str]) -> list[pathlib.Path]:
@@ -236,12 +253,12 @@ class Schedule:
             await self.wait_until_voting(nodes)
         await self.recover_nodes(2)
 
-    async def degrade_links(self, name: str, sick_nodes: list[str], *fault_words: str) -> None:
-        """A sick node must delay nobody else, so the transfers that P3 covers enter through the other nodes."""
-        self.clients.router.avoided_names = sick_nodes
+    async def degrade_links(self, name: str, degraded_nodes: list[str], *fault_words: str) -> None:
+        """A degraded node must delay nobody else, so the transfers that P3 covers enter through the other nodes."""
+        self.clients.router.avoided_names = degraded_nodes
         await asyncio.sleep(0.5)
-        async with self.record_fault(name, "degrade", sick_nodes) as fault:
-            fault.effective_time = (await self.run_command("fault", *fault_words, *sick_nodes)).end_time
+        async with self.record_fault(name, "degrade", degraded_nodes) as fault:
+            fault.effective_time = (await self.run_command("fault", *fault_words, *degraded_nodes)).end_time
             await asyncio.sleep(FAULT_SECONDS)
             fault.repair_time = (await self.run_command("fault", "heal")).begin_time
         await self.recover_nodes(2)
@@ -291,41 +308,69 @@ class Schedule:
             transfers = self.random.sample(self.clients.decided_transfers, FINAL_RETRY_COUNT)
             await self.clients.submit_transfers(node, transfers, "final_retry")
             await node.send_request("final_accounts", f"/v1/accounts?from=0&limit={ACCOUNT_COUNT}")
+            await node.send_request("replay_accounts", f"/v1/accounts?from={ACCOUNT_COUNT}&limit={REPLAY_ACCOUNT_SAMPLE}")
         await self.clients.stop_tasks()
         height = max(status["accepted_height"] for status in (await self.get_statuses()).values() if status)
-        for name in await self.list_archives():
-            await self.clients.nodes[name].send_request("final_chain", f"/v1/blocks?from=1&to={height}", timeout=WAIT_TIMEOUT_SECONDS)
+        archives = [self.clients.nodes[name] for name in await self.list_archives()]
+        reads = [(archives[0], REFERENCE_CHAIN_PURPOSE), *((node, "final_chain") for node in archives[1:])]
+        await asyncio.gather(*(node.send_request(purpose, f"/v1/blocks?from=1&to={height}", timeout=WAIT_TIMEOUT_SECONDS) for node, purpose in reads))
 
-    async def run_phases(self, rate: int) -> None:
-        async def are_all_decided() -> bool:
-            return self.clients.undecided_count == 0
+    async def is_backlog_decided(self) -> bool:
+        return self.network.is_backlog_decided(self.total_rate)
 
+    async def inject_faults(self) -> None:
+        await self.inject_outages()
+        if not self.has_stalls_last:
+            await self.inject_stalls()
+        async with self.record_fault("rolling upgrade", "restart", []):
+            await self.run_command("restart", "--all", "--to-release", NEXT_RELEASE)
+        await self.change_membership()
+        await self.run_command("backup", self.backup_path)
+        await self.run_faulty_release()
+        await self.restore_old_disks()
+        await self.damage_logs()
+        await self.inject_link_faults()
+        await self.stop_archives()
+        if self.has_stalls_last:
+            await self.inject_stalls()
+        await wait_until("the backlog is decided", self.is_backlog_decided)
+
+    async def wait_until_ready(self) -> None:
         async def has_position() -> bool:
             return bool(self.clients.positions)
 
+        await self.wait_until_voting(list(self.clients.nodes))
+        await wait_until("a read is confirmed", has_position)
+
+    async def run_benchmark(self, rate: int, replay_rate: int, replay_core: int) -> None:
+        """The clients' reads and look-ups cost the validators CPU time too, so they run during the benchmark."""
+        await self.wait_until_ready()
+        self.clients.start_load(rate)
+        await asyncio.sleep(RECOVERY_SECONDS)
+        process = self.network.start_command("benchmark", "--max-p99", "1s", "--start-rate", replay_rate, core=replay_core)
+        print((await asyncio.to_thread(self.network.collect_output, process, "benchmark"))["max_rate"])
+
+    async def run_phases(self, rate: int, replay_rate: int, replay_core: int) -> None:
+        async def are_all_decided() -> bool:
+            return self.clients.undecided_count == 0
+
+        await self.wait_until_ready()
+        self.total_rate = rate + replay_rate
+        flags = ("--seed", self.seed, "--max-unanswered", MAX_UNANSWERED_COUNT)
+        replay, _ = await asyncio.to_thread(self.network.start_load, replay_rate, MAX_REPLAY_SECONDS, *flags, core=replay_core)
+        self.clients.start_load(rate)
+        await asyncio.sleep(RECOVERY_SECONDS)
         try:
-            await self.wait_until_voting(list(self.clients.nodes))
-            await wait_until("a read is confirmed", has_position)
-            replay, _ = await asyncio.to_thread(self.network.start_load, int(rate * REPLAY_RATE_SHARE), MAX_REPLAY_SECONDS, "--seed", self.seed)
-            self.clients.start_load(rate)
-            await asyncio.sleep(RECOVERY_SECONDS)
-            await self.inject_outages()
-            async with self.record_fault("rolling restart", "restart", []):
-                await self.run_command("restart", "--all")
-            await self.change_membership()
-            await self.run_command("backup", self.backup_path)
-            await self.run_faulty_release()
-            await self.restore_old_disks()
-            await self.damage_logs()
-            await self.inject_link_faults()
-            await self.stop_archives()
-            backup = await self.run_command("backup", self.backup_path)
-            await asyncio.sleep(RECOVERY_SECONDS)
-            summary = await asyncio.to_thread(self.network.stop_load, replay)
-            self.clients.is_loading = False
-            await wait_until("every transfer has its outcome", are_all_decided)
-            self.record_writer.write_entry(Replay(summary, list(self.network.read_results())))
-            await self.read_final_state()
+            await self.inject_faults()
+        except TimeoutError as error:  # It fails check_commands. The answers so far are still checked.
+            self.record_writer.write_entry(Command(["wait", str(error)], time.time(), time.time(), 1, 0, [], {}, {}))
+            replay.send_signal(signal.SIGINT)
+        backup = await self.run_command("backup", self.backup_path)
+        await asyncio.sleep(RECOVERY_SECONDS)
+        summary = await asyncio.to_thread(self.network.stop_load, replay)
+        self.clients.is_loading = False
+        await wait_until("every transfer has its outcome", are_all_decided)
+        self.record_writer.write_entry(Replay(summary))
+        await self.read_final_state()
+        if backup.exit_status == 0:
             await self.read_restored_state(backup.output["height"])
-        finally:
-            await self.clients.stop_tasks()

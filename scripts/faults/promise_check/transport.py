@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import hashlib
 import time
 import urllib.parse
 from collections.abc import Sequence
@@ -9,7 +10,7 @@ from collections.abc import Sequence
 import orjson
 from harness import Document
 
-from .record import Exchange, RecordWriter
+from .record import ACCOUNT_COUNT, REFERENCE_CHAIN_PURPOSE, Exchange, RecordWriter
 
 # A node closes a connection after 60 s without a request.
 MAX_IDLE_SECONDS = 30
@@ -59,7 +60,7 @@ class NodeClient:
             connection.writer.write(f"{head}Content-Length: {len(body or '')}\r\n\r\n{body or ''}".encode())
             status_line, *header_lines = (await connection.reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
             headers = {name.lower(): value for name, _, value in (line.partition(": ") for line in header_lines)}
-            exchange.documents = decode_body(await read_body(connection.reader, headers))
+            exchange.documents = decode_body(exchange, await read_body(connection.reader, headers))
         except BaseException:
             connection.writer.close()
             raise
@@ -90,7 +91,31 @@ async def read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> by
     return b"".join(chunks)
 
 
-def decode_body(body: bytes) -> list[Document]:
+def decode_block(line: bytes, keeps_transfers: bool) -> Document:
+    """Replaces the transfers of a block by `transfers_hash`, since a run has millions.
+
+    With keeps_transfers, `transfers` has those of the script's accounts, and `replay_transfers` the others as JSON text.
+    """
+    head, separator, rest = line.partition(b'"transfers":[')
+    if not separator:
+        return orjson.loads(line)  # An error.
+    transfers_text, _, tail = rest.partition(b"]")
+    block = orjson.loads(head + b'"transfers_hash":"%s"' % hashlib.sha256(transfers_text).hexdigest().encode() + tail)
+    if keeps_transfers:
+        block["transfers"], replay_transfers = [], []
+        for transfer in orjson.loads(line)["transfers"]:
+            if transfer["from"] < ACCOUNT_COUNT or transfer["to"] < ACCOUNT_COUNT:
+                block["transfers"].append(transfer)
+            else:
+                fields = int(transfer["amount"]), int(transfer["nonce"]), int(transfer.get("reference", 0)), transfer["status"], transfer.get("reason")
+                replay_transfers.append((transfer["from"], transfer["to"], *fields))
+        block["replay_transfers"] = orjson.dumps(replay_transfers).decode()
+    return block
+
+
+def decode_body(exchange: Exchange, body: bytes) -> list[Document]:
+    if exchange.path.startswith("/v1/blocks"):
+        return [decode_block(line, exchange.purpose == REFERENCE_CHAIN_PURPOSE) for line in body.splitlines() if line]
     if body.startswith(b"["):
         return orjson.loads(body)
     return [orjson.loads(line) for line in body.splitlines() if line]

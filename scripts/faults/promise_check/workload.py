@@ -11,11 +11,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from harness import Document
 
-from .record import OPENING_BALANCE, Payment
+from .record import ACCOUNT_COUNT, OPENING_BALANCE, Payment
 
 # The first accounts are ordinary ones. Each of the next pays one overdraft pair, and receives nothing.
 ORDINARY_ACCOUNT_COUNT = 10_000
-ACCOUNT_COUNT = 40_000
 MAX_BATCH_SIZE = 1000
 
 

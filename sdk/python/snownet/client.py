@@ -95,14 +95,12 @@ class Client:
     def get_account(self, account: int) -> Account:
         return parse_account(self._read_document(f"/v1/accounts/{account:d}", {}))
 
-    def find_accounts(self, public_key: str) -> list[int]:
-        """Returns the accounts that an opening or a replacement has given `public_key`, even if they have another key now."""
-        page: Document = {"next": 0, "has_more": True}
-        accounts: list[int] = []
-        while page["has_more"]:
-            page = self._read_document("/v1/account-changes", {"public_key": public_key, "from": str(page["next"])})
-            accounts += (change["to"] for change in page["changes"])
-        return accounts
+    def find_account(self, opening_key: str) -> int | None:
+        """Returns the index of the account that was opened with `opening_key`, even if it has another key now."""
+        if not opening_key:
+            raise ValueError("opening_key is empty; expected 64 hexadecimal digits")
+        changes = self._read_document("/v1/account-changes", {"kind": "open_account", "public_key": opening_key})["changes"]
+        return changes[0]["to"] if changes else None
 
     def get_statement(self, account: int, *, after: str | None = None, limit: int = 100) -> StatementPage:
         """Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `has_more`."""

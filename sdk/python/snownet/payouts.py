@@ -4,13 +4,13 @@ import json
 import os
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Protocol
 
 from .client import Client
 from .responses import Result
-from .signing import Signer
+from .signing import Signer, Transaction
 
 
 @dataclass(frozen=True)
@@ -20,8 +20,8 @@ class Payout:
     reference: int
     receiver: int
     amount: int
-    receiver_key: str | None = field(default=None, compare=False)
-    """A public key that `receiver` has or has had. An opened account needs one, since a recovery can give its index to another."""
+    receiver_key: str | None = None
+    """The key with which `receiver` was opened, in lower case. Only an opened account has one, since a recovery can give its index to another owner."""
 
 
 class NonceStore(Protocol):
@@ -57,7 +57,8 @@ class FileNonceStore:
             if self._header["payer_id"] != payer_id:
                 raise ValueError(f"{self._path} belongs to the network and account {self._header['payer_id']}, not to {payer_id}")
             if payout.reference not in self._payouts:
-                self._append_record({"reference": str(payout.reference), "receiver": payout.receiver, "amount": str(payout.amount)})
+                key_field = {} if payout.receiver_key is None else {"receiver_key": payout.receiver_key}
+                self._append_record({"reference": str(payout.reference), "receiver": payout.receiver, "amount": str(payout.amount), **key_field})
             assignment = self._payouts[payout.reference]
         # The record may be that of another process, which has not synced it yet.
         for path in (self._path, self._path.parent):
@@ -89,7 +90,7 @@ class FileNonceStore:
             if "payer_id" in record:
                 self._header = self._header or record
             elif self._header is not None:
-                payout = Payout(int(record["reference"]), record["receiver"], int(record["amount"]))
+                payout = Payout(int(record["reference"]), record["receiver"], int(record["amount"]), record.get("receiver_key"))
                 self._payouts.setdefault(payout.reference, (payout, int(self._header["first_nonce"]) + len(self._payouts)))
 
 
@@ -98,29 +99,30 @@ class Payer:
 
     def __init__(self, client: Client, signer: Signer, account: int, store: NonceStore) -> None:
         self._client, self._signer, self._account, self._store = client, signer, account, store
-        self._genesis_account_count = 0
 
     def pay_once(self, payout: Payout) -> Result:
         """Returns the final outcome of `payout`. After an error or a crash, call it again. A rejected payout needs a new reference."""
         if payout.reference == 0:
             raise ValueError("reference is 0; expected the payout's number, from 1")
         # This checks the values before they take a nonce.
-        self._signer.sign_transfer(sender=self._account, receiver=payout.receiver, amount=payout.amount, nonce=0, reference=payout.reference)
+        self._sign_payout(payout, 0)
         self._check_receiver(payout)
         payer_id = f"{self._signer.genesis_hash}:{self._account}"
         stored, nonce = self._store.assign_nonce(payer_id, payout, lambda: self._client.get_account(self._account).next_nonce)
-        if stored != payout:
+        # A recovery can give the account of receiver_key another index. The payout keeps its nonce, so no chain pays it twice.
+        if stored != (payout if payout.receiver_key is None else replace(payout, receiver=stored.receiver)):
             raise ValueError(f"reference {payout.reference} already belongs to {stored}")
-        transfer = self._signer.sign_transfer(sender=self._account, receiver=payout.receiver, amount=payout.amount, nonce=nonce, reference=payout.reference)
-        return self._client.submit_transaction(transfer)
+        return self._client.submit_transaction(self._sign_payout(payout, nonce))
+
+    def _sign_payout(self, payout: Payout, nonce: int) -> Transaction:
+        return self._signer.sign_transfer(
+            sender=self._account, receiver=payout.receiver, amount=payout.amount, nonce=nonce, reference=payout.reference, receiver_key=payout.receiver_key
+        )
 
     def _check_receiver(self, payout: Payout) -> None:
-        """The result holds for the submission too, which carries the position of these reads."""
-        current_key = self._client.get_account(payout.receiver).public_key
-        self._genesis_account_count = self._genesis_account_count or self._client.get_network().genesis_account_count
-        if payout.receiver < self._genesis_account_count:
-            return
-        if not payout.receiver_key:
-            raise ValueError(f"receiver {payout.receiver} is an opened account; expected one of its public keys as receiver_key")
-        if payout.receiver_key != current_key and payout.receiver not in (accounts := self._client.find_accounts(payout.receiver_key)):
-            raise ValueError(f"receiver {payout.receiver} has never had receiver_key {payout.receiver_key}, which belongs to the accounts {accounts}")
+        """Keeps a payout that the network would refuse from taking a nonce."""
+        opening_key = self._client.get_account(payout.receiver).opening_key
+        if payout.receiver_key is None and opening_key is not None:
+            raise ValueError(f"receiver {payout.receiver} is an opened account; expected the key with which it was opened as receiver_key")
+        if payout.receiver_key != opening_key:
+            raise ValueError(f"receiver {payout.receiver} was not opened with receiver_key {payout.receiver_key}; find_account returns the index of that key")

@@ -20,6 +20,8 @@ class Account:
     next_nonce: int
     public_key: str
     accepted_height: int
+    opening_key: str | None
+    """The key with which the account was opened, unless it is in the genesis."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,7 @@ def parse_network(document: Document) -> Network:
 
 
 def parse_account(document: Document) -> Account:
-    return Account(int(document["balance"]), int(document["next_nonce"]), document["public_key"], document["accepted_height"])
+    return Account(int(document["balance"]), int(document["next_nonce"]), document["public_key"], document["accepted_height"], document.get("opening_key"))
 
 
 def parse_result(document: Document) -> Result:

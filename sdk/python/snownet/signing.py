@@ -45,10 +45,14 @@ class Signer:
         self.genesis_hash = self._genesis_hash.hex()
         self.public_key = self._key.public_key().public_bytes_raw().hex()
 
-    def sign_transfer(self, *, sender: int, receiver: int, amount: int, nonce: int, reference: int = 0) -> Transaction:
-        """Signs a payment. A `reference` of 0 means none."""
+    def sign_transfer(self, *, sender: int, receiver: int, amount: int, nonce: int, reference: int = 0, receiver_key: str | None = None) -> Transaction:
+        """Signs a payment. A `reference` of 0 means none. An opened `receiver` needs `receiver_key`, the key with which it was opened."""
         payment, encoded_reference = _encode_payment(sender, receiver, amount, nonce), _encode_integer("reference", reference, 8)
         body: dict[str, int | str] = {"from": sender, "to": receiver, "amount": str(amount), "nonce": str(nonce)}
+        if receiver_key is not None:
+            if receiver in (sender, _NEW_ACCOUNT):
+                raise ValueError(f"receiver is {receiver}; expected an opened account other than sender, since receiver_key is given")
+            return self._sign_with_public_key(b"SNT3", payment, body, receiver_key, reference)
         if reference == 0:
             return self._sign_message(b"SNT1" + self._genesis_hash[:16] + payment, payment, body, reference)
         return self._sign_message(b"SNT2" + self._genesis_hash[:8] + encoded_reference + payment, payment + encoded_reference, body, reference)
@@ -56,14 +60,14 @@ class Signer:
     def sign_open_account(self, *, sender: int, public_key: str, amount: int, nonce: int, reference: int = 0) -> Transaction:
         """Signs the opening of an account for `public_key`, which `sender` funds with `amount`."""
         body: dict[str, int | str] = {"kind": "open_account", "from": sender, "amount": str(amount), "nonce": str(nonce)}
-        return self._sign_account_change(b"SNA1", _encode_payment(sender, _NEW_ACCOUNT, amount, nonce), body, public_key, reference)
+        return self._sign_with_public_key(b"SNA1", _encode_payment(sender, _NEW_ACCOUNT, amount, nonce), body, public_key, reference)
 
     def sign_set_key(self, *, sender: int, public_key: str, nonce: int, reference: int = 0) -> Transaction:
         """Signs the replacement of this key by `public_key`."""
         body: dict[str, int | str] = {"kind": "set_key", "from": sender, "nonce": str(nonce)}
-        return self._sign_account_change(b"SNK1", _encode_payment(sender, sender, 0, nonce), body, public_key, reference)
+        return self._sign_with_public_key(b"SNK1", _encode_payment(sender, sender, 0, nonce), body, public_key, reference)
 
-    def _sign_account_change(self, tag: bytes, payment: bytes, body: dict[str, int | str], public_key: str, reference: int) -> Transaction:
+    def _sign_with_public_key(self, tag: bytes, payment: bytes, body: dict[str, int | str], public_key: str, reference: int) -> Transaction:
         fields = payment + _encode_integer("reference", reference, 8) + _decode_32_bytes("public_key", public_key)
         message = tag + self._genesis_hash[:8] + hashlib.sha256(fields).digest()
         return self._sign_message(message, fields, body | {"public_key": public_key.lower()}, reference)

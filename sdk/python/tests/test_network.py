@@ -84,8 +84,10 @@ class NetworkTest(unittest.TestCase):
         payer = Payer(self.client, self.create_signer(7), 7, FileNonceStore(f"{self.directory}/nonces-of-7"))
         with self.assertRaisesRegex(ValueError, "as receiver_key"):
             payer.pay_once(Payout(1, 10, 5))
-        for key in (first, second):
-            self.assertEqual(payer.pay_once(Payout(1, 10, 5, key.public_key)).status, "accepted")
+        with self.assertRaisesRegex(ValueError, "was not opened with"):
+            payer.pay_once(Payout(1, 10, 5, second.public_key))
+        for _ in range(2):
+            self.assertEqual(payer.pay_once(Payout(1, 10, 5, first.public_key)).status, "accepted")
         self.assertEqual(self.client.get_account(10).balance, 35)
 
     def test_wrong_token_is_refused(self):
@@ -130,6 +132,18 @@ class RestoreTest(unittest.TestCase):
         with self.assertRaises(ChainReplacedError):
             payer.pay_once(payout)
         client.acknowledge_chain_replacement()
-        with self.assertRaisesRegex(ValueError, "has never had"):
+        with self.assertRaisesRegex(ValueError, "was not opened with"):
             payer.pay_once(payout)
+        with self.assertRaisesRegex(RefusedError, "another owner"):
+            client.submit_transaction(signer.sign_transfer(sender=1, receiver=payout.receiver, amount=5, nonce=0, receiver_key=first_key))
         self.assertEqual(client.get_account(payout.receiver).balance, 0)
+
+        self.assertIsNone(client.find_account(first_key))
+        self.run_command("account", "set-key", "3", "--public-key", first_key)
+        index = self.run_command("account", "open", "--from", "2", "--public-key", first_key)["account"]
+        self.assertEqual(client.find_account(first_key), index)
+        for _ in range(2):
+            self.assertEqual(payer.pay_once(Payout(1, index, 5, first_key)).status, "accepted")
+        with self.assertRaisesRegex(ValueError, "already belongs"):
+            payer.pay_once(Payout(1, payout.receiver, 5, second_key))
+        self.assertEqual((client.get_account(index).balance, client.get_account(1).next_nonce), (5, 1))

@@ -96,14 +96,10 @@ export class Client {
     return parseAccount(await this.#readDocument(`/v1/accounts/${encodeURIComponent(account)}`, {}));
   }
 
-  /** Returns the accounts that an opening or a replacement has given `publicKey`, even if they have another key now. */
-  async findAccounts(publicKey: string): Promise<number[]> {
-    const accounts: number[] = [];
-    for (let page: Document = { next: 0, has_more: true }; page.has_more; ) {
-      page = await this.#readDocument("/v1/account-changes", { public_key: publicKey, from: `${page.next}` });
-      accounts.push(...page.changes.map((change: Document) => change.to));
-    }
-    return accounts;
+  /** Returns the index of the account that was opened with `openingKey`, even if it has another key now. */
+  async findAccount(openingKey: string): Promise<number | undefined> {
+    if (!openingKey) throw new RangeError("openingKey is empty; expected 64 hexadecimal digits");
+    return (await this.#readDocument("/v1/account-changes", { kind: "open_account", public_key: openingKey })).changes[0]?.to;
   }
 
   /** Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `hasMore`. */

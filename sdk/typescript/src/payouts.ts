@@ -11,7 +11,7 @@ export interface Payout {
   reference: bigint;
   receiver: number;
   amount: bigint;
-  /** A public key that `receiver` has or has had. An opened account needs one, since a recovery can give its index to another. */
+  /** The key with which `receiver` was opened, in lower case. Only an opened account has one, since a recovery can give its index to another owner. */
   receiverKey?: string;
 }
 
@@ -49,7 +49,9 @@ export class FileNonceStore implements NonceStore {
     this.#updateFile();
     if (!this.#header) this.#updateFile({ payer_id: payerID, first_nonce: `${await getFirstNonce()}` });
     if (this.#header?.payer_id !== payerID) throw new RangeError(`${this.#path} belongs to the network and account ${this.#header?.payer_id}, not to ${payerID}`);
-    if (!this.#assignments.has(payout.reference)) this.#updateFile({ reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}` });
+    if (!this.#assignments.has(payout.reference)) {
+      this.#updateFile({ reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}`, receiver_key: payout.receiverKey });
+    }
     // The record may be that of another process, which has not synced it yet.
     for (const path of [this.#path, dirname(this.#path)]) {
       const file = await open(path);
@@ -84,7 +86,7 @@ export class FileNonceStore implements NonceStore {
     if (record.payer_id) {
       this.#header ??= record;
     } else if (this.#header && !this.#assignments.has(BigInt(record.reference))) {
-      const payout = { reference: BigInt(record.reference), receiver: record.receiver, amount: BigInt(record.amount) };
+      const payout = { reference: BigInt(record.reference), receiver: record.receiver, amount: BigInt(record.amount), ...(record.receiver_key && { receiverKey: record.receiver_key }) };
       this.#assignments.set(payout.reference, { payout, nonce: BigInt(this.#header.first_nonce) + BigInt(this.#assignments.size) });
     }
   }
@@ -92,8 +94,6 @@ export class FileNonceStore implements NonceStore {
 
 /** Pays from `account`, whose nonces only Payers with this `store` may use. */
 export class Payer {
-  #genesisAccountCount?: number;
-
   constructor(
     private readonly client: Client,
     private readonly signer: Signer,
@@ -103,27 +103,26 @@ export class Payer {
 
   /** Returns the final outcome of `payout`. After an error or a crash, call it again. A rejected payout needs a new reference. */
   async payOnce(payout: Payout): Promise<Result> {
-    const { reference, receiver, amount } = payout;
+    const { reference, receiver, amount, receiverKey } = payout;
     if (!reference) throw new RangeError(`reference is ${reference}; expected the payout's number, from 1`);
-    const signTransfer = (nonce: bigint) => this.signer.signTransfer({ sender: this.account, receiver, amount, nonce, reference });
+    const signTransfer = (nonce: bigint) => this.signer.signTransfer({ sender: this.account, receiver, amount, nonce, reference, receiverKey });
     // This checks the values before they take a nonce.
     signTransfer(0n);
     await this.#checkReceiver(payout);
     const getFirstNonce = async () => (await this.client.getAccount(this.account)).nextNonce;
     const { payout: stored, nonce } = await this.store.assignNonce(`${this.signer.genesisHash}:${this.account}`, payout, getFirstNonce);
-    if (stored.receiver !== receiver || stored.amount !== amount) {
+    // A recovery can give the account of receiverKey another index. The payout keeps its nonce, so no chain pays it twice.
+    if (stored.amount !== amount || stored.receiverKey !== receiverKey || (receiverKey === undefined && stored.receiver !== receiver)) {
       throw new RangeError(`reference ${reference} already belongs to a payout of ${stored.amount} to account ${stored.receiver}`);
     }
     return this.client.submitTransaction(signTransfer(nonce));
   }
 
-  /** The result holds for the submission too, which carries the position of these reads. */
+  /** Keeps a payout that the network would refuse from taking a nonce. */
   async #checkReceiver({ receiver, receiverKey }: Payout): Promise<void> {
-    const { publicKey } = await this.client.getAccount(receiver);
-    this.#genesisAccountCount ??= (await this.client.getNetwork()).genesisAccountCount;
-    if (receiver < this.#genesisAccountCount || receiverKey === publicKey) return;
-    if (!receiverKey) throw new RangeError(`receiver ${receiver} is an opened account; expected one of its public keys as receiverKey`);
-    const accounts = await this.client.findAccounts(receiverKey);
-    if (!accounts.includes(receiver)) throw new RangeError(`receiver ${receiver} has never had receiverKey ${receiverKey}, which belongs to the accounts [${accounts}]`);
+    const { openingKey } = await this.client.getAccount(receiver);
+    if (receiverKey === openingKey) return;
+    if (receiverKey === undefined) throw new RangeError(`receiver ${receiver} is an opened account; expected the key with which it was opened as receiverKey`);
+    throw new RangeError(`receiver ${receiver} was not opened with receiverKey ${receiverKey}; findAccount returns the index of that key`);
   }
 }

@@ -13,6 +13,8 @@ export interface Account {
   balance: bigint;
   nextNonce: bigint;
   publicKey: string;
+  /** The key with which the account was opened, unless it is in the genesis. */
+  openingKey?: string;
   acceptedHeight: number;
 }
 
@@ -55,8 +57,8 @@ export function parseNetwork({ genesis_hash, account_count, genesis_account_coun
   return { genesisHash: genesis_hash, accountCount: account_count, genesisAccountCount: genesis_account_count, endpoints: urls };
 }
 
-export function parseAccount({ balance, next_nonce, public_key, accepted_height }: Document): Account {
-  return { balance: BigInt(balance), nextNonce: BigInt(next_nonce), publicKey: public_key, acceptedHeight: accepted_height };
+export function parseAccount({ balance, next_nonce, public_key, opening_key, accepted_height }: Document): Account {
+  return { balance: BigInt(balance), nextNonce: BigInt(next_nonce), publicKey: public_key, openingKey: opening_key, acceptedHeight: accepted_height };
 }
 
 export function parseResult({ id, status, height, reason, account, key_height }: Document): Result {

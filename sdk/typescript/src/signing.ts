@@ -52,12 +52,16 @@ export class Signer {
     this.publicKey = createPublicKey(this.#key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
   }
 
-  /** Signs a payment. A `reference` of 0 means none. */
-  signTransfer(fields: { sender: number; receiver: number; amount: bigint; nonce: bigint; reference?: bigint }): Transaction {
-    const { sender, receiver, amount, nonce, reference = 0n } = fields;
+  /** Signs a payment. A `reference` of 0 means none. An opened `receiver` needs `receiverKey`, the key with which it was opened. */
+  signTransfer(fields: { sender: number; receiver: number; amount: bigint; nonce: bigint; reference?: bigint; receiverKey?: string }): Transaction {
+    const { sender, receiver, amount, nonce, reference = 0n, receiverKey } = fields;
     const payment = encodePayment(sender, receiver, amount, nonce);
     const encodedReference = encodeUint64("reference", reference);
     const body = { from: sender, to: receiver, amount: `${amount}`, nonce: `${nonce}` };
+    if (receiverKey !== undefined) {
+      if (receiver === sender || receiver === NEW_ACCOUNT) throw new RangeError(`receiver is ${receiver}; expected an opened account other than sender, since receiverKey is given`);
+      return this.#signWithPublicKey("SNT3", payment, body, receiverKey, reference);
+    }
     if (reference === 0n) return this.#signMessage("SNT1", [this.#genesisHash.subarray(0, 16), payment], [payment], body, reference);
     return this.#signMessage("SNT2", [this.#genesisHash.subarray(0, 8), encodedReference, payment], [payment, encodedReference], body, reference);
   }
@@ -66,17 +70,17 @@ export class Signer {
   signOpenAccount(fields: { sender: number; publicKey: string; amount: bigint; nonce: bigint; reference?: bigint }): Transaction {
     const { sender, publicKey, amount, nonce, reference = 0n } = fields;
     const body = { kind: "open_account", from: sender, amount: `${amount}`, nonce: `${nonce}` };
-    return this.#signAccountChange("SNA1", encodePayment(sender, NEW_ACCOUNT, amount, nonce), body, publicKey, reference);
+    return this.#signWithPublicKey("SNA1", encodePayment(sender, NEW_ACCOUNT, amount, nonce), body, publicKey, reference);
   }
 
   /** Signs the replacement of this key by `publicKey`. */
   signSetKey(fields: { sender: number; publicKey: string; nonce: bigint; reference?: bigint }): Transaction {
     const { sender, publicKey, nonce, reference = 0n } = fields;
     const body = { kind: "set_key", from: sender, nonce: `${nonce}` };
-    return this.#signAccountChange("SNK1", encodePayment(sender, sender, 0n, nonce), body, publicKey, reference);
+    return this.#signWithPublicKey("SNK1", encodePayment(sender, sender, 0n, nonce), body, publicKey, reference);
   }
 
-  #signAccountChange(tag: string, payment: Buffer, body: Body, publicKey: string, reference: bigint): Transaction {
+  #signWithPublicKey(tag: string, payment: Buffer, body: Body, publicKey: string, reference: bigint): Transaction {
     const fields = Buffer.concat([payment, encodeUint64("reference", reference), decode32Bytes("publicKey", publicKey)]);
     const message = [this.#genesisHash.subarray(0, 8), createHash("sha256").update(fields).digest()];
     return this.#signMessage(tag, message, [fields], { ...body, public_key: publicKey.toLowerCase() }, reference);

@@ -23,6 +23,8 @@ type DiskFault struct {
 	// every read through package vfs, and EBUSY for a working disk that is mounted at the directory.
 	Errno     syscall.Errno
 	FreeBytes int64
+	// BlockBytes, unless 0, lets a file on a full disk grow to the end of its last block.
+	BlockBytes int64
 }
 
 // SetDiskFault applies fault to directory, until endFault.
@@ -299,6 +301,9 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 		size, err := m.unsynced.recordOverwrite(f.handle, offset, int64(len(data)))
 		if err != nil {
 			return err
+		}
+		if fault := m.findFault(f.path, syscall.ENOSPC); fault != nil && fault.BlockBytes > 0 {
+			size = (size + fault.BlockBytes - 1) / fault.BlockBytes * fault.BlockBytes
 		}
 		growth := max(0, offset+int64(len(data))-size)
 		missingBytes := growth - m.allocate(f.path, growth)

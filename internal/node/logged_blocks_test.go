@@ -1,0 +1,61 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/wal"
+)
+
+// stopWithoutHistory stops the only node once it has answered firstPayment and reached minHeight, and deletes its
+// history. It returns the height of the answer.
+func stopWithoutHistory(t *testing.T, node *testNode, minHeight uint64) uint64 {
+	accepted := node.expectResult(firstPayment, client.StatusAccepted, 0)
+	stopLoad := node.startLoad()
+	node.waitForHeight(accepted.Height + minHeight)
+	stopLoad()
+	node.network.stopNodes(node)
+	paths, err := filepath.Glob(filepath.Join(node.config.DataDirectory, "history", "*scending.*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	return accepted.Height
+}
+
+func TestStartRestoresTheLoggedBlocksBetweenItsSnapshots(t *testing.T) {
+	const snapshotInterval = 48
+	node := newTestNetworkWithInterval(t, 1, snapshotInterval).nodes[0]
+	node.network.startNodes(node)
+	stopLoad := node.startLoad()
+	node.waitForHeight(snapshotInterval + 1) // The answer follows the first snapshot, and precedes the second.
+	stopLoad()
+	height := stopWithoutHistory(t, node, snapshotInterval)
+	node.network.startNodes(node)
+	node.expectResult(rivalPayment, client.StatusRejected, height)
+}
+
+func TestStartRestoresTheBlocksOfALogThatItQuarantines(t *testing.T) {
+	network := newTestNetworkWithInterval(t, 1, 1024)
+	node := network.nodes[0]
+	network.startNodes(node)
+	height := stopWithoutHistory(t, node, 1)
+	keyPath := filepath.Join(node.config.DataDirectory, "log", wal.IdentityFileName)
+	require.NoError(t, os.WriteFile(keyPath, bytes.Repeat([]byte{1}, 64), 0o600))
+
+	node.start()
+	clocktest.WaitUntil(t, testTimeout, "the history has the answered block", func() bool {
+		_, err := history.ReadStoredBlock(node.config.DataDirectory, height)
+		return err == nil
+	})
+	quarantined, err := filepath.Glob(filepath.Join(node.config.DataDirectory, "quarantine", "*.log"))
+	require.NoError(t, err)
+	require.NotEmpty(t, quarantined)
+}
