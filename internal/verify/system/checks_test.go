@@ -63,3 +63,21 @@ func TestEachCheckCanFail(t *testing.T) {
 		})
 	}
 }
+
+func TestLateTransferReportsItsLatencyAndTheRecord(t *testing.T) {
+	t.Parallel()
+	found := runWorld(t, agentSeed, func(w *world) {
+		w.sleep(5 * time.Second)
+		fault := linkFault{sources: listAddresses([]*computer{w.clientMachine}), destinations: listAddresses(w.listHosts(false))}
+		fault.link.IsCut = true
+		heal := w.links.addFault(fault)
+		w.sleep(7 * time.Second)
+		heal()
+		w.sleep(lateAnswerTimeout)
+	})
+	require.NotNil(t, found)
+	// The first transfer follows the cut within 1 s.
+	require.Regexp(t, `had no answer for 2s.* has answered it after ([6-9]|[12][0-9])(\.[0-9]+)?s`, found.description)
+	require.Contains(t, found.excerpt, "hostCount:")
+	require.Contains(t, found.excerpt, "trace: n0 height=")
+}

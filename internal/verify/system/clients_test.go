@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxLatency is that of P3.
-	maxLatency   = 2 * time.Second
 	readInterval = 300 * time.Millisecond
 	readTimeout  = 3 * time.Second
 	// These are the shares of the transfers, in percent.
@@ -50,6 +48,11 @@ type clients struct {
 	outstanding, answered []*submission
 	// disturbedAt is the last time at which P3 did not apply.
 	disturbedAt time.Time
+	// slowest is the transfer that has waited longest while P3 applied, for maxTimedLatency.
+	slowest         *submission
+	maxTimedLatency time.Duration
+	// late is the transfer that has violated P3, or nil.
+	late *submission
 }
 
 func (c *clients) connectNode(target *nodeProcess) *client.Client {
@@ -182,6 +185,9 @@ func (w *world) handleAnswer(sent *submission, answer client.Answer) {
 		if w.checkLatency(sent) {
 			w.chain.timedCount++
 		}
+		if sent == c.late {
+			w.failLocked("P3", "%s has answered it after %s and %d attempts", answer.Node, time.Since(sent.submittedAt), answer.Attempts)
+		}
 		c.outstanding = slices.DeleteFunc(c.outstanding, func(other *submission) bool { return other == sent })
 		if answer.IsFinal() {
 			sent.result, c.answered = answer.Result, append(c.answered, sent)
@@ -199,15 +205,6 @@ func (w *world) claimResult(nodeName string, payment client.Payment, result clie
 		promise: "P1", description: fmt.Sprintf("%s has answered %+v with %s %s at height %d", nodeName, payment, result.Status, result.Reason, result.Height),
 		position: result.Position, answeredHeight: result.Height, check: func(c *referenceChain) error { return c.checkResult(payment, result) },
 	})
-}
-
-// checkLatency reports whether P3 applies to sent, and fails if it is late. The caller holds the mutex.
-func (w *world) checkLatency(sent *submission) (isTimed bool) {
-	isTimed = !sent.hasConflict && sent.submittedAt.After(w.clients.disturbedAt)
-	if age := time.Since(sent.submittedAt); isTimed && age > maxLatency {
-		w.failLocked("P3", "%+v had no answer for %s, while 80%% of the roster was up", sent.Payment, age)
-	}
-	return isTimed
 }
 
 func (w *world) checkPruningIsJustified(nodeName string, payment client.Payment) {

@@ -10,6 +10,6 @@
 //	resume      that every node votes again, every transfer is answered, and every kept block is served
 //
 // The scheduler is not seeded, so a seed repeats its draws but not its run. A failure therefore keeps its whole
-// record. The flags -first-seed, -seeds, -episodes and -actions select the runs, and -keep keeps the record of one
-// that passes.
+// record, and prints the end of it. The flags -first-seed, -seeds, -episodes, -actions and -layout select the runs,
+// and -keep keeps the record of one that passes.
 package system

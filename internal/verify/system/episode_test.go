@@ -12,7 +12,8 @@ import (
 
 // action is a command, a fault or a sequence of them. Its faults have ended when run returns.
 type action struct {
-	name   string
+	name string
+	// An action whose weight is 0 runs only if -actions names it.
 	weight int
 	run    func(w *world, random *rand.Rand)
 	// needsAgents excludes a one-machine network, and needsOneMachine all others.
@@ -69,6 +70,9 @@ func (w *world) drawActions() (drawn []action) {
 	var candidates []action
 	for _, candidate := range listActions() {
 		if (w.hostCount > 0 && !candidate.needsOneMachine || w.hostCount == 0 && !candidate.needsAgents) && (*onlyActions == "" || slices.Contains(strings.Split(*onlyActions, ","), candidate.name)) {
+			if *onlyActions != "" {
+				candidate.weight = max(candidate.weight, 1)
+			}
 			candidates = append(candidates, slices.Repeat([]action{candidate}, candidate.weight)...)
 		}
 	}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
+
+const proposerFaultCount = 12
 
 // listFaults returns the faults of processes, power and links.
 func listFaults() []action {
@@ -23,6 +26,7 @@ func listFaults() []action {
 		{name: "kill-agent", weight: 2, needsAgents: true, run: (*world).killAgent},
 		{name: "pause-host", weight: 2, needsAgents: true, run: (*world).pauseHost},
 		{name: "partition", weight: 5, needsAgents: true, run: (*world).partitionHosts},
+		{name: "stop-proposers", isExclusive: true, needsAgents: true, run: (*world).stopProposers},
 		{name: "slow-link", weight: 1, needsAgents: true, run: (*world).slowLinks},
 	}
 }
@@ -147,6 +151,35 @@ func (w *world) killAgent(random *rand.Rand) {
 		agent.Signal(drawElement(random, killSignal, syscall.SIGTERM))
 	}
 	w.sleep(drawFaultDuration(random))
+}
+
+// stopProposers kills or pauses proposerFaultCount proposers in turn, each in a healthy network.
+func (w *world) stopProposers(random *rand.Rand) {
+	for count := 0; count < proposerFaultCount && w.ctx.Err() == nil; count++ {
+		observer := drawElement(random, w.listRunningNodes()...)
+		target := w.findProcess(cmp.Or(observer.node.GetStatus().Proposer, observer.config.Name))
+		w.writeLine("test", "stopping the proposer %s", target.config.Name)
+		// Each of these pauses ends before the next fault. That of the agent delays the restart.
+		paused, duration := []*machine.Process{target.Process}, 300*time.Millisecond+drawDuration(random, 3*time.Second)
+		switch random.IntN(3) {
+		case 0:
+			paused, duration = target.Machine.ListProcesses(), 2500*time.Millisecond
+			paused = filterSlice(paused, func(other *machine.Process) bool { return other.Arguments[1] == "agent" })
+			signalProcesses(paused, syscall.SIGSTOP)
+			target.Signal(killSignal)
+		case 1:
+			paused, duration = nil, time.Second
+			target.Signal(drawElement(random, killSignal, syscall.SIGTERM))
+		default:
+			signalProcesses(paused, syscall.SIGSTOP)
+		}
+		w.sleep(duration)
+		signalProcesses(paused, syscall.SIGCONT)
+		if problem := w.waitUntilHealthy(resumeTimeout); problem != nil {
+			w.fail("resume", "%s after the fault of %s, %v", resumeTimeout, target.config.Name, problem)
+		}
+		w.sleep(drawDuration(random, 2*time.Second))
+	}
 }
 
 func (w *world) cutPower(random *rand.Rand) {

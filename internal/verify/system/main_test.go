@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ var (
 	seedCount    = flag.Uint64("seeds", 2, "the number of seeds to run")
 	episodeCount = flag.Int("episodes", 4, "the number of episodes of each seed")
 	onlyActions  = flag.String("actions", "", "draw only these comma-separated actions")
+	fixedLayout  = flag.String("layout", "", "HOSTS,SITES,NODES,SIGNATURE_BUDGET,LINK_DELAY_MS in place of the drawn values, with an eviction timeout of 1 minute")
 	// The virtual clock stops while a goroutine runs, or waits for a mutex.
 	frozenClockTimeout = flag.Duration("frozen-clock-timeout", 2*time.Minute, "the real time after which a virtual clock that stands still ends the test")
 	keepsRecords       = flag.Bool("keep", false, "also keep the record of a run that passes")
@@ -62,7 +64,15 @@ func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) (found *viola
 		})
 	}()
 	t.Log(summary)
+	if found != nil {
+		text, err := os.ReadFile(filepath.Join(directory, recordFileName))
+		require.NoError(t, err)
+		found.excerpt = formatExcerpt(string(text))
+	}
 	t.Cleanup(func() {
+		if t.Failed() && found != nil {
+			t.Logf("the end of the record:\n%s\n%s", found.excerpt, found)
+		}
 		if t.Failed() || *keepsRecords {
 			t.Logf("the record and the disks are in %s", directory)
 		} else {

@@ -4,14 +4,27 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
+	"strings"
 	"sync"
 	"time"
 )
+
+const (
+	recordFileName = "record.log"
+	// A failure prints up to excerptLineCount lines of the record, each cut to excerptLineLength bytes.
+	excerptLineCount, excerptLineLength = 200, 220
+)
+
+// routineLinePattern matches the lines that an excerpt omits: reads, snapshots, and answers within 0.3 s.
+var routineLinePattern = regexp.MustCompile(`^ *[0-9.]+ client: (look-up |\S+ has |.*, sent 0\.[0-2].*error <nil>)|msg="stored snapshot"`)
 
 // violation is one broken promise.
 type violation struct {
 	check, description string
 	at                 time.Duration
+	// excerpt has the layout, the actions and the last lines of the record up to at.
+	excerpt string
 }
 
 func (v *violation) String() string {
@@ -27,6 +40,26 @@ type record struct {
 func (r record) writeLine(source, format string, arguments ...any) {
 	// A failed write only makes the record shorter.
 	_, _ = fmt.Fprintf(r.file, "%8.3f %s: %s\n", time.Since(r.startedAt).Seconds(), source, fmt.Sprintf(format, arguments...))
+}
+
+// formatExcerpt returns the first line of text, which is a record, its earlier actions, and its last lines up to the first violation.
+func formatExcerpt(text string) string {
+	var lines []string
+	for line := range strings.Lines(text) {
+		if !routineLinePattern.MatchString(line) {
+			lines = append(lines, strings.TrimSpace(line))
+		}
+		if strings.Contains(line, " is violated at ") {
+			break
+		}
+	}
+	excerpt := lines[:1]
+	for index, line := range lines[1:] {
+		if index >= len(lines)-excerptLineCount || strings.Contains(line, " test: ACTION ") {
+			excerpt = append(excerpt, line[:min(len(line), excerptLineLength)])
+		}
+	}
+	return strings.Join(excerpt, "\n")
 }
 
 // outputBuffer collects the output of a process. It is safe for concurrent use.

@@ -60,6 +60,15 @@ func drawLayout(random *rand.Rand) layout {
 	return drawn
 }
 
+// applyFlag applies -layout.
+func (l *layout) applyFlag() (err error) {
+	if *fixedLayout != "" {
+		_, err = fmt.Sscanf(*fixedLayout, "%d,%d,%d,%d,%d", &l.hostCount, &l.siteCount, &l.nodeCount, &l.signatureBudget, &l.linkDelay)
+		l.linkDelay, l.evictionTimeout = l.linkDelay*time.Millisecond, time.Minute
+	}
+	return err
+}
+
 func drawElement[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
@@ -89,7 +98,7 @@ type world struct {
 	layout
 	record
 	t *testing.T
-	// ctx ends with the first violation.
+	// ctx ends with the first violation, or with the answer to a late transfer.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	directory string
@@ -138,12 +147,13 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64, directory string, tickCount *atomic.Uint64) *world {
-	file, err := os.Create(filepath.Join(directory, "record.log"))
+	file, err := os.Create(filepath.Join(directory, recordFileName))
 	require.NoError(t, err)
 	w := &world{record: record{file, time.Now()}, t: t, directory: directory, random: rand.New(rand.NewPCG(seed, 0)), tickCount: tickCount, goodRelease: defaultRelease}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.blocks.damaged, w.blocks.damagedLabels = map[string]heights{}, map[string]bool{}
 	w.layout = drawLayout(w.random)
+	require.NoError(t, w.applyFlag(), "-layout is %q, expected five integers", *fixedLayout)
 	w.links = newLinkTable(virtual.NewNetwork(w.linkDelay), w.linkDelay)
 	w.writeLine("test", "seed %d: %+v", seed, w.layout)
 	w.local, w.clientMachine = w.addComputer("local"), w.addComputer("client")
@@ -248,6 +258,7 @@ func (w *world) run(runEpisodes func(*world)) {
 	if w.ctx.Err() == nil {
 		w.startClients()
 		w.workers.Go(w.monitorNodes)
+		w.workers.Go(w.traceDelays)
 		w.workers.Go(w.followChain)
 		w.sleep(drawDuration(w.random, 15*time.Second))
 		runEpisodes(w)
@@ -315,9 +326,18 @@ func (w *world) fail(check, format string, arguments ...any) {
 
 func (w *world) failLocked(check, format string, arguments ...any) {
 	if w.ctx.Err() == nil {
-		w.violation = &violation{check, fmt.Sprintf(format, arguments...), time.Since(w.startedAt)}
-		w.writeLine("test", "%s", w.violation)
+		w.addViolation(check, fmt.Sprintf(format, arguments...))
 		w.cancel()
+	}
+}
+
+// addViolation sets the run's violation, or extends the description of the first one. The caller holds the mutex.
+func (w *world) addViolation(check, description string) {
+	added := &violation{check: check, description: description, at: time.Since(w.startedAt)}
+	if w.writeLine("test", "%s", added); w.violation == nil {
+		w.violation = added
+	} else {
+		w.violation.description += fmt.Sprintf("; at %.3f s, %s: %s", added.at.Seconds(), check, description)
 	}
 }
 
@@ -355,8 +375,8 @@ func readLocked[T any](w *world, read func() T) T {
 func (w *world) summarize() string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return fmt.Sprintf("%.0f virtual seconds, %d commands, %d node processes, %d blocks, %d epochs, %d answers and reads checked, %d of them against P3",
-		time.Since(w.startedAt).Seconds(), w.commandCount, len(w.nodes), len(w.chain.blocks), len(w.chain.epochStarts)+1, w.chain.checkedCount, w.chain.timedCount)
+	return fmt.Sprintf("%.0f virtual seconds, %d commands, %d node processes, %d blocks, %d epochs, %d answers and reads checked, %d of them against P3, the slowest %s",
+		time.Since(w.startedAt).Seconds(), w.commandCount, len(w.nodes), len(w.chain.blocks), len(w.chain.epochStarts)+1, w.chain.checkedCount, w.chain.timedCount, w.describeSlowest())
 }
 
 // splitRandom returns a generator for another goroutine.
