@@ -30,11 +30,11 @@ const (
 type Verification string
 
 const (
-	// VerifyBudgeted is the default: above Parameters.SignatureBudget, validators of one build divide the signatures.
+	// VerifyBudgeted lets validators of one build divide the signatures above Parameters.SignatureBudget, which raises the
+	// peak rate by about half, or doubles it without IFMA. It is off because wrong verdicts of three machines then get a
+	// forgery accepted. Turn it on to rehearse rates that VerifyAll does not carry. See journal/signature-verdicts.md.
 	VerifyBudgeted Verification = "budgeted"
-	// VerifyAll makes every validator verify every signature, so that no number of wrong verdicts matters. It is off
-	// because signatures are then most of a transfer's cost; turn it on for hardware that cannot be trusted, or at
-	// rates that leave CPU to spare. See journal/signature-verdicts.md.
+	// VerifyAll is the default: every validator verifies every signature, so no number of wrong verdicts matters.
 	VerifyAll Verification = "all"
 )
 
@@ -45,6 +45,9 @@ func (v Verification) Validate() error {
 	}
 	return nil
 }
+
+// Resolve returns the mode of a validator that is configured with v.
+func (v Verification) Resolve() Verification { return cmp.Or(v, VerifyAll) }
 
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
@@ -82,7 +85,8 @@ type Parameters struct {
 	BlockTransfers int `json:"max_block_transfers,omitempty"`
 	// OpenedAccounts caps the accounts that transactions open. Upgrade replaces 0 by MaxOpenedAccounts.
 	OpenedAccounts int `json:"max_opened_accounts,omitempty"`
-	// Verify applies to each validator that sets no mode of its own. It is absent from the genesis files of releases 1 to 3. See Upgrade.
+	// Verify is the mode that the network was created with. Only validators of release 4 obey it. That release wrote
+	// VerifyBudgeted unasked, so a later one takes its mode from its own configuration alone.
 	Verify Verification `json:"verify,omitempty"`
 	// SignatureBudget is the most signatures a second for which each validator verifies whole blocks.
 	SignatureBudget int `json:"signature_budget,omitempty"`
@@ -104,7 +108,7 @@ func DefaultParameters() Parameters {
 	return Parameters{
 		Consensus: Locking, Evidence: SampledEvidence, SampleSize: 10, Theta: 0.55, Epsilon: 1e-22, QueryRate: 130,
 		Proposers: 1, BlockTransfers: DefaultBlockTransfers, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
-		Verify: VerifyBudgeted, SignatureBudget: DefaultSignatureBudget,
+		Verify: VerifyAll, SignatureBudget: DefaultSignatureBudget,
 	}
 }
 

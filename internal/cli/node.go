@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/storage/store"
@@ -131,7 +132,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.configFile, "config", "", "JSON `file` with the fields below")
 	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the network")
 	flags.StringVar(&config.Site, "site", "", "the node's site")
-	flags.StringVar(&config.Machine, "machine", "", "any `text` that is equal for the validators of one machine (default: the node is alone on its machine)")
+	flags.StringVar(&config.Machine, "machine", "", "any `text` that is equal for the validators of one machine (default: unknown, so the node gives no verdicts on signatures)")
 	flags.StringVar(&config.Release, "release", "", "label of this binary in status reports")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the key, log, snapshots and history")
 	flags.StringVar(&config.GenesisDirectory, "genesis-directory", "", "`directory` of the genesis files, which are downloaded if missing")
@@ -146,7 +147,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.APIAddress, "api-address", "", "`host:port` for the HTTP API")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` that peers and clients are told (default: that of the addresses)")
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
-	flags.StringVar((*string)(&config.Verify), "verify", "", "`mode` of signature checks: budgeted or all (default: that of the genesis)")
+	flags.StringVar((*string)(&config.Verify), "verify", "", "`mode` of signature checks: all, or budgeted, which needs --machine (default: all)")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
 	flags.StringArrayVar(&config.HistoryStores, "history-stores", nil, "file:// or s3:// `URL` to which an archive node tiers its history; repeat it for each store")
 	flags.BoolVar(&config.DurableStore, "durable-store", false, "let one history store alone hold a block, instead of two")
@@ -182,6 +183,9 @@ func (f *nodeFlags) buildConfig(flags *pflag.FlagSet) (config nodeconfig.Config,
 		if flags.Changed(formatNodeFlagName(field)) {
 			target.FieldByIndex(field.Index).Set(value)
 		}
+	}
+	if flags.Changed("verify") && config.Verify == chain.VerifyBudgeted && config.Machine == "" {
+		return config, errors.New("--verify budgeted has no effect without --machine, since verdicts count by machine")
 	}
 	return config, config.Validate()
 }

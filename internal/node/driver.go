@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -47,7 +48,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	config := engine.Config{Genesis: n.genesis, Self: s.self, Random: rand.New(rand.NewChaCha8(seed)), ReadWallClock: time.Now}
-	config.Authority, config.Verify = n.newAuthority(), n.config.Verify
+	config.Authority, config.Verify = n.newAuthority(signature.GetBackend()), n.config.GetVerification()
 	config.IsDiskUnverified = n.storage.Log.IsUnverified()
 	if header, id, err := n.storage.History.ReadHeader(state.Height); err == nil && id == state.BlockID {
 		config.RootHeader = &header

@@ -125,7 +125,7 @@ func (network *testNetwork) createNode() *testNode {
 		Name: name, Site: "site0", GenesisHash: network.genesis.Hash,
 		DataDirectory: filepath.Join(network.directory, name, "data"), ControlFile: filepath.Join(network.directory, name, "control.json"),
 		GenesisDirectory: filepath.Join(network.directory, "genesis"), CredentialFile: filepath.Join(network.directory, "credential.pem"),
-		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0",
+		PeerAddress: "127.0.0.1:0", APIAddress: "127.0.0.1:0", Machine: "validator " + name, Verify: chain.VerifyBudgeted,
 	}}
 	network.nodes = append(network.nodes, created)
 	return created

@@ -137,7 +137,7 @@ func New(config nodeconfig.Config, environment Environment, logger *slog.Logger)
 	n.firstCheckDone, n.endFirstCheck = firstCheckDone, sync.OnceFunc(func() { close(firstCheckDone) })
 	n.metrics = newMetricSet(n.GetStatus)
 	n.files = vfs.CountWrites(n.files, func(size int) { n.metrics.writtenBytes.Add(float64(size)) })
-	n.server = api.NewServer(api.Config{Name: config.Name, Verify: config.Verify, ThreadCount: runtime.GOMAXPROCS(0), Backend: n, Access: access.getAPIAccess(), FindValidatorName: n.findValidatorName, ListBlockTraces: n.listBlockTraces, Metrics: n.metrics.newHandler(), Logger: logger})
+	n.server = api.NewServer(api.Config{Name: config.Name, Verify: config.GetVerification(), ThreadCount: runtime.GOMAXPROCS(0), Backend: n, Access: access.getAPIAccess(), FindValidatorName: n.findValidatorName, ListBlockTraces: n.listBlockTraces, Metrics: n.metrics.newHandler(), Logger: logger})
 	n.health = &healthMonitor{bootClock: n.bootClock, dataDirectory: config.DataDirectory, server: n.server, metrics: n.metrics, logger: logger}
 	n.health.invalidProposals.load(n.stateFiles, config)
 	return n, n.ReloadControl()

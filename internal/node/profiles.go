@@ -1,19 +1,21 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"time"
 
+	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
-// getProfile returns what the node publishes about its process.
-func (n *Node) getProfile() step.Profile {
-	profile := step.Profile{Machine: step.ComputeMachineID(cmp.Or(n.config.Machine, "validator "+n.config.Name))}
-	if key, err := deriveBuildKey(); err == nil {
-		profile.Build = key.GetBuild()
+// getProfile returns what the node publishes about its process. An unknown machine is 0, and no peer asks it for a verdict.
+func (n *Node) getProfile() (profile step.Profile) {
+	if n.config.Machine != "" {
+		profile.Machine = step.ComputeMachineID(n.config.Machine)
+	}
+	if binaryHash, err := hashExecutable(); err == nil {
+		profile.Build = deriveBuildKey(binaryHash, signature.GetBackend()).GetBuild()
 	}
 	return profile
 }

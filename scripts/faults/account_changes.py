@@ -238,7 +238,8 @@ def check_exchange(exchange: Document, use: Document | None) -> bool:
 
 def main() -> None:
     arguments = harness.parse_arguments(__doc__, seed=1, nodes=7, rate=1000, proposers=1, signature_budget=7000, senders=8, seconds=150)
-    flags = ("--proposers", arguments.proposers, "--signature-budget", arguments.signature_budget, *UP_FLAGS)
+    budget_flags = ("--signature-budget", arguments.signature_budget) if arguments.verify == "budgeted" else ()
+    flags = ("--proposers", arguments.proposers, *budget_flags, *UP_FLAGS)
     with harness.start_network(arguments, *flags) as network:
         clients, generator = Clients(network), random.Random(arguments.seed)
         replay, _ = network.start_load(arguments.rate, 3600)

@@ -71,7 +71,7 @@ class Rehearsal:
         network.run_command(
             "up", "--hosts", self.directory / "hosts.txt", "--nodes", arguments.nodes, "--proposers", arguments.proposers, "--min-ready", 1,
             "--accounts", account_changes.GENESIS_ACCOUNT_COUNT, "--balance", account_changes.BALANCE, "--client-accounts", f"0-{payouts.RECEIVER}",
-            "--sites", 3, "--site-rtt", "30ms,50ms,70ms", "--snapshot-interval", 256, "--retention", "8MiB", "--api-tls",
+            "--sites", 3, "--site-rtt", "30ms,50ms,70ms", "--snapshot-interval", 256, "--retention", "8MiB", "--api-tls", "--verify", arguments.verify,
             *(f"--history-store={store}" for store in self.stores))
 
     def begin_phase(self, name: str) -> None:

@@ -43,6 +43,7 @@ def parse_arguments(description: str, **defaults: object) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("snownet", help="path of the snownet binary")
     parser.add_argument("output_directory", type=pathlib.Path, help="new directory for the records")
+    parser.add_argument("--verify", choices=("budgeted", "all"), default="budgeted", help="mode of signature checks; default: %(default)s")
     for name, default in defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default, help="default: %(default)s")
     return parser.parse_args()
@@ -205,7 +206,7 @@ def start_network(arguments: argparse.Namespace, *up_flags: object, generated_tr
         network = Network(arguments, exit_stack)
         exit_stack.callback(delete_network, network)
         network.repeat_call(lambda: network.load_averages.append(os.getloadavg()[0]), 5)
-        flags = ("--nodes", arguments.nodes, "--accounts", 1_000_000, "--sites", 3, "--site-rtt", "30ms,50ms,70ms", *up_flags)
+        flags = ("--nodes", arguments.nodes, "--accounts", 1_000_000, "--sites", 3, "--site-rtt", "30ms,50ms,70ms", "--verify", arguments.verify, *up_flags)
         if generated_transfers:
             network.run_command("generate", "--transfers", generated_transfers, *flags)
         network.run_command("up", "--min-ready", 1, *flags)

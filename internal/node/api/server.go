@@ -23,7 +23,7 @@ import (
 type Config struct {
 	// Name is the node's name.
 	Name string
-	// Verify, unless it is empty, replaces the mode of the genesis.
+	// Verify is the node's mode of signature checks.
 	Verify chain.Verification
 	// ThreadCount is the number of threads that run Go code. The default is 1.
 	ThreadCount int

@@ -68,7 +68,7 @@ type Config struct {
 	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
 
-	// Verify, unless it is empty, replaces the mode of the genesis.
+	// Verify is by default chain.VerifyAll, whatever the genesis says.
 	Verify chain.Verification `json:"verify,omitempty"`
 
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
@@ -223,4 +223,12 @@ type RuleRequest struct {
 	Version chain.RuleVersion `json:"version"`
 	// Height is the accepted height at the time of the request.
 	Height uint64 `json:"height"`
+}
+
+// GetVerification returns the node's mode of signature checks. Verdicts count by machine, so a node without a Machine issues none.
+func (c Config) GetVerification() chain.Verification {
+	if c.Machine == "" {
+		return chain.VerifyAll
+	}
+	return c.Verify.Resolve()
 }

@@ -49,6 +49,9 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 	if err := json.Unmarshal(genesis.Bytes(), &stored); err != nil {
 		return err
 	}
+	if err := options.checkSignatureBudget(existing.Verify); err != nil {
+		return err
+	}
 	options.Parameters.Verify = "" // See switchVerification.
 	existingParameters, storedParameters := reflect.ValueOf(genesis.Parameters), reflect.ValueOf(stored.Parameters)
 	for field, given := range reflect.ValueOf(options.mergeParameters(genesis.Parameters)).Fields() {

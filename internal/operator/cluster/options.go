@@ -117,6 +117,9 @@ func (o UpOptions) ValidateForCreation() error {
 	if err := o.mergeParameters(chain.DefaultParameters()).Validate(); err != nil {
 		return plan.OptionError{Cause: err}
 	}
+	if err := o.checkSignatureBudget(""); err != nil {
+		return err
+	}
 	if err := snow.CheckSafety(o.chooseGenesisParameters(), nodeCount); err != nil {
 		return plan.OptionError{Cause: err}
 	}
@@ -134,6 +137,14 @@ func (o UpOptions) ValidateForCreation() error {
 		if supply, carry = bits.Add64(supply, o.getOpeningBalance(index), 0); carry != 0 {
 			return plan.NewOptionError("the opening balances of accounts 0 to %d add up to more than 2^64-1", index)
 		}
+	}
+	return nil
+}
+
+// checkSignatureBudget refuses a budget that would have no effect in a network whose mode has been networkMode.
+func (o UpOptions) checkSignatureBudget(networkMode chain.Verification) error {
+	if o.Parameters.SignatureBudget != 0 && cmp.Or(o.Parameters.Verify, networkMode) != chain.VerifyBudgeted {
+		return plan.NewOptionError("--signature-budget %d has no effect without --verify budgeted", o.Parameters.SignatureBudget)
 	}
 	return nil
 }

@@ -133,16 +133,22 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 func switchVerification(ctx context.Context, network *apply.Executor, mode chain.Verification, statuses []inventory.NodeStatus) error {
 	current, stateErr := network.ReadState()
 	genesis, err := network.GetGenesis()
-	if err := errors.Join(stateErr, err); err != nil || mode == "" || current.Settings.Verify == "" && mode == genesis.Parameters.Verify {
+	if err := errors.Join(stateErr, err); err != nil || mode == "" || current.Settings.Verify == "" && mode == chain.VerifyAll && genesis.Parameters.Verify == mode {
 		return err
 	}
 	if err := mode.Validate(); err != nil {
 		return plan.OptionError{Cause: err}
 	}
 	managed := collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.IsPresent() && !status.Unmanaged })
-	if previous := cmp.Or(current.Settings.Verify, genesis.Parameters.Verify); previous != mode {
-		if slices.ContainsFunc(managed, func(status inventory.NodeStatus) bool { return status.PID != 0 }) {
-			return plan.NewOptionError("the network runs with --verify %s: run 'snownet restart --all --verify %s', or 'snownet down' first", previous, mode)
+	if current.Settings.Verify != mode {
+		for _, status := range managed {
+			previous := current.Settings.Verify.Resolve()
+			if status.Detail != nil { // A node of release 4 may have the mode of the genesis.
+				previous = cmp.Or(chain.Verification(status.Detail.Verify), previous)
+			}
+			if status.PID != 0 && previous != mode {
+				return plan.NewOptionError("the network runs with --verify %s: run 'snownet restart --all --verify %s', or 'snownet down' first", previous, mode)
+			}
 		}
 		if err := network.SetDefaultVerification(ctx, mode); err != nil {
 			return err

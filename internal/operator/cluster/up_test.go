@@ -115,7 +115,7 @@ func TestUpRefusesContradictions(t *testing.T) {
 	for _, options := range []UpOptions{
 		{NodeCount: 4}, {AccountCount: 11}, {Balance: new(uint64(8))}, {Balances: []uint64{7}}, {SiteCount: 2}, {SiteRoundTrips: roundTrips[:1]},
 		{ArchiveCount: new(1)}, {Parameters: chain.Parameters{Evidence: chain.CountedEvidence}}, {RetentionBytes: 1 << 30}, {Release: "v2"},
-		{HostAddresses: []string{"127.0.0.1:1"}},
+		{HostAddresses: []string{"127.0.0.1:1"}}, {Parameters: chain.Parameters{SignatureBudget: chain.DefaultSignatureBudget}},
 	} {
 		if _, ok := errors.AsType[plan.OptionError](Create(t.Context(), network, options)); !ok {
 			t.Errorf("%+v was not refused", options)
@@ -135,6 +135,7 @@ func TestInvalidOptionsCreateNoDirectory(t *testing.T) {
 		{NodeCount: -1}, {NodeCount: chain.MaxRosterSize + 1}, {AccountCount: maxAccountCount + 1}, {Balance: new(uint64(math.MaxUint64))},
 		{SiteCount: 3, SiteRoundTrips: make([]time.Duration, 2)}, {SiteCount: 1, SiteRoundTrips: make([]time.Duration, 1)}, {ArchiveCount: new(9)},
 		{Parameters: chain.Parameters{Theta: 0.5}}, {Release: "../x"}, {MinReady: math.NaN()},
+		{Parameters: chain.Parameters{SignatureBudget: 100}}, {Parameters: chain.Parameters{SignatureBudget: 100, Verify: chain.VerifyAll}},
 	} {
 		if _, ok := errors.AsType[plan.OptionError](Create(t.Context(), network, options)); !ok || statefile.Exists(network.GetDirectory()) {
 			t.Fatalf("%+v was not refused before any write", options)
@@ -172,6 +173,7 @@ func TestFlagsThatCreatedARelease1NetworkAgreeWithIt(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, statefile.Write(vfs.OS{}, network.GetPath(host.GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()))
 	for _, parameters := range []chain.Parameters{{}, stored, genesis.Parameters} {
+		parameters.SignatureBudget = 0 // Release 1 had no such flag.
 		require.NoError(t, checkAgreement(t.Context(), network, &spec.State{}, UpOptions{Parameters: parameters}))
 	}
 	requireErrorText(t, checkAgreement(t.Context(), network, &spec.State{}, UpOptions{Parameters: chain.Parameters{Evidence: chain.CountedEvidence}}), "evidence counted, but it has sampled")

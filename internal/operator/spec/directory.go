@@ -63,7 +63,7 @@ func NewDirectory(environment process.Environment, directory string) (*Directory
 	if err != nil {
 		return nil, err
 	}
-	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName), Environment: environment})
+	local := host.NewLocal(host.Options{RootDirectory: absolute, CredentialFile: filepath.Join(absolute, CredentialFileName), EmulatesMachines: true, Environment: environment})
 	return &Directory{
 		Environment: local.Environment, directory: absolute, Local: local,
 		Credential:     credential.NewSourceWithFallback(filepath.Join(absolute, OperatorCredentialFileName), filepath.Join(absolute, CredentialFileName)),

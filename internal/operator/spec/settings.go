@@ -116,7 +116,7 @@ type Settings struct {
 	ArchiveCount      int                 `json:"archive_count"`
 	FirstRelease      string              `json:"first_release"`
 	NextNodeIndex     int                 `json:"next_node_index"`
-	// Verify, unless it is empty, replaces the mode of the genesis. VerifySetAtUnixMs orders its changes.
+	// Verify is empty until an operator names a mode. VerifySetAtUnixMs orders its changes.
 	Verify            chain.Verification `json:"verify,omitempty"`
 	VerifySetAtUnixMs int64              `json:"verify_set_at_unix_ms,omitempty"`
 	// HistoryStoresSetAtUnixMs orders the changes of HistoryStores.

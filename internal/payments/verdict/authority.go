@@ -47,7 +47,9 @@ type PublicKeys interface {
 // Authority issues and counts the verdicts of one process. It is immutable. Callers check that each
 // transfer has a SenderKey or a sender in the genesis.
 type Authority struct {
-	Key         Key
+	Key Key
+	// Binary is equal for all builds of one binary, whatever their backends.
+	Binary      uint64
 	Machine     uint64
 	GenesisHash chain.Hash
 	PublicKeys  PublicKeys

@@ -14,7 +14,7 @@ func (c *Chain) SetSignatureCheck(areValid func([]chain.Transfer) bool) {
 	c.areSignaturesValid = areValid
 }
 
-// SetBuild must precede Restore. It keeps that build from both backing a block and reporting its signatures
+// SetBuild must precede Restore. It keeps the binary that build identifies from both backing a block and reporting its signatures
 // invalid, across restarts. A check that relies on verdicts is random, and a
 // forgery that is found late would otherwise void the lock of a quorum.
 func (c *Chain) SetBuild(build uint64) { c.buildTag = uint32(build) | 1 }

@@ -47,7 +47,7 @@ type Config struct {
 	IsDiskUnverified bool
 	// Authority issues and counts this process's verdicts. If it is nil, the node verifies every signature.
 	Authority *verdict.Authority
-	// Verify, unless it is empty, replaces the mode of the genesis.
+	// Verify is by default chain.VerifyAll, whatever the genesis says.
 	Verify chain.Verification
 	// Timing defaults to step.DefaultTiming.
 	Timing step.Timing
@@ -80,7 +80,7 @@ type Engine struct {
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
 	parameters := config.Genesis.Parameters
-	parameters.Verify = cmp.Or(config.Verify, parameters.Verify)
+	parameters.Verify = config.Verify.Resolve()
 	e := &Engine{step: &step.Context{
 		Genesis: config.Genesis, Parameters: &parameters, Timing: cmp.Or(config.Timing, step.DefaultTiming()),
 		Self: config.Self, Random: config.Random,

@@ -115,3 +115,15 @@ func TestSaturatedNetworkGetsNoEarlyResendOfAnOverdueTransfer(t *testing.T) {
 		require.Len(t, sent, expectedCount)
 	}
 }
+
+func TestProposerVerifiesAWaitingTransferOfASkippedBatchBeforeItPoolsIt(t *testing.T) {
+	h := newProposingHolder(t)
+	h.addVerifier(10, liveness.LowLoad)
+	forged := *newTransfer(1, 1<<40)
+	h.NoteProposal(forward.Selection{}, nil, []chain.Transfer{forged})
+	require.Zero(t, h.CountPooled(), "the node would issue its verdict on a signature that it has not checked")
+	h.SelectTransfers(h.Chain.GetTip(), 0, sizeLimit)
+	require.Equal(t, []chain.Transfer{forged}, h.PopOutput().VerifyTransfers)
+	h.ConfirmTransfers([]int{0})
+	require.Zero(t, h.CountPooled())
+}

@@ -111,6 +111,7 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimi
 
 // NoteProposal follows each Selection. block was built from it, or is nil, and need not be published. waiting are the
 // transfers of its batches that were outside their nonce window. The pool takes them, within its limits.
+// The node issues verdicts on what it has pooled, so it first verifies those that it may have left to other verdicts.
 func (f *Forwarder) NoteProposal(selection Selection, block *chain.Block, waiting []chain.Transfer) {
 	included := includedBatches{batches: selection.queued, height: f.chain.GetTip().Height + 1}
 	if block != nil {
@@ -121,8 +122,14 @@ func (f *Forwarder) NoteProposal(selection Selection, block *chain.Block, waitin
 		f.batches.included = append(f.batches.included, included)
 	}
 	for i := range waiting {
-		if transfer := &waiting[i]; f.pool.HasRoom(transfer.From, 0, false) && f.admitToPool(transfer.NonceKey(), f.pool.Len()) {
-			f.addToPool(&arrival{Transfer: *transfer, bornAt: f.step.Now})
+		transfer, unverifiedCount := &waiting[i], f.inbox.countTransfers()
+		if f.pool.containsSigned(transfer) || !f.pool.HasRoom(transfer.From, unverifiedCount, false) || !f.admitToPool(transfer.NonceKey(), f.pool.Len()+unverifiedCount) {
+			continue
+		}
+		if arrived := (arrival{Transfer: *transfer, bornAt: f.step.Now}); f.verifier.CountsVerdicts() {
+			f.inbox.recent = append(f.inbox.recent, arrived)
+		} else {
+			f.addToPool(&arrived)
 		}
 	}
 }

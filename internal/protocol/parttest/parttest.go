@@ -52,7 +52,9 @@ func NewInSites(t testing.TB, rosterSize, siteCount int, id chain.ValidatorID) *
 		validators[i] = chain.Validator{ID: chain.ValidatorID(i + 1), Name: fmt.Sprint("n", i), Site: fmt.Sprint("site", i%siteCount)}
 	}
 	accounts := make(chain.Accounts, AccountCount*chain.AccountSize)
-	genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, validators)
+	parameters := chain.DefaultParameters()
+	parameters.Verify = chain.VerifyBudgeted
+	genesis, err := chain.NewGenesis(parameters, accounts, validators)
 	require.NoError(t, err)
 	state := execution.NewState(genesis, accounts)
 	v := &Validator{Context: &step.Context{

@@ -47,15 +47,18 @@ type Verifier struct {
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, authority *verdict.Authority) *Verifier {
 	v := &Verifier{step: context, chain: blocks, peers: view, issuer: authority, gatherer: newGatherer()}
 	if authority != nil {
-		// In either mode, since the previous or the next process of this build may have the other one.
 		v.build = authority.Key.GetBuild()
-		blocks.SetBuild(v.build)
+		// In either mode, since the previous or the next process of this binary may have the other one, or another backend.
+		blocks.SetBuild(authority.Binary)
 	}
 	if context.Parameters.Verify == chain.VerifyBudgeted {
 		v.authority = authority
 	}
 	return v
 }
+
+// CountsVerdicts reports whether the node skips the signatures of a batch that has enough verdicts.
+func (v *Verifier) CountsVerdicts() bool { return v.authority != nil }
 
 // IsOverBudget reports whether new batches get verdicts, if the roster has enough machines. The node's own
 // batches only predict the chain's rate, which saturated machines may keep within the budget. Nobody would then use the verdicts.

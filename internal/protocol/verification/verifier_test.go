@@ -187,6 +187,7 @@ func TestVerifyAllAnswersRequestsAndLogsItsRejections(t *testing.T) {
 	f, transfers := newFixture(t, 0), buildTransfers(5)
 	f.Parameters.Verify, f.Chain = chain.VerifyAll, consensus.New(f.Context, f.Chain.GetState())
 	own := f.getAuthority(selfID)
+	own.Binary = 77
 	f.Verifier = verification.New(f.Context, f.Chain, f.Peers, own)
 	f.ReceiveRequest(2, &message.VerdictRequest{Build: own.Key.GetBuild(), Transfers: transfers})
 	f.runJobs()
@@ -198,7 +199,9 @@ func TestVerifyAllAnswersRequestsAndLogsItsRejections(t *testing.T) {
 	f.Chain.HoldBlock(owned, false)
 	f.Chain.ConfirmVerified(owned.ID, false)
 	f.Chain.Advance(f.Validator)
-	require.True(t, slices.ContainsFunc(f.SyncLog().Records, func(record chain.Record) bool { return record.Kind == chain.RejectionRecord }))
+	require.True(t, slices.ContainsFunc(f.SyncLog().Records, func(record chain.Record) bool {
+		return record.Kind == chain.RejectionRecord && uint64(record.Ballot) == own.Binary
+	}))
 }
 
 func TestSkippedTransferOfAnUnknownAccountVoidsTheVerdicts(t *testing.T) {

@@ -249,3 +249,18 @@ func TestBlocksBelowAGapAreAdoptedFromADrainedNodeAndBackedUp(t *testing.T) {
 	restored.runCommand("restore %s --nodes 1", location)
 	require.Equal(t, expected, restored.readBlockRange("n4", 1, adoptedHeight))
 }
+
+func TestBudgetedModeLastsUntilARestore(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.startCommand("up --nodes 3 --accounts 100 --signature-budget 50").expectExit(2, "--signature-budget 50 has no effect without --verify budgeted")
+	n.runCommand("up --nodes 3 --accounts 100 --signature-budget 50 --verify budgeted")
+	n.runCommand("down")
+	n.runCommand("up")
+	n.waitForStatus("n0 n1 n2", "verify budgeted", func(status client.Status) bool { return status.Verify == "budgeted" })
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	n.runCommand("backup %s", backupDirectory)
+	n.runCommand("down --delete --force")
+	n.runCommand("restore %s --nodes 1", backupDirectory)
+	n.waitForStatus("n3", "verify all", func(status client.Status) bool { return status.Verify == "all" })
+}

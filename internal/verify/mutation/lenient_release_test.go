@@ -64,7 +64,7 @@ func TestLenientMinorityGetsNoForgeryAcceptedAboveTheBudget(t *testing.T) {
 				return slices.DeleteFunc(report.Nodes, isLenient), lenient
 			}
 			t.Cleanup(func() { runCommand("down", "--delete", "--force") })
-			runCommand("up", "--nodes=13", "--accounts=1000", "--client-accounts=0-1", "--signature-budget=100")
+			runCommand("up", "--nodes=13", "--accounts=1000", "--client-accounts=0-1", "--verify=budgeted", "--signature-budget=100")
 			runCommand("release", "add", "lenient", buildRelease(t, "-overlay", writeOverlay(t, newLenientBug(checkPeriod))))
 			runCommand("restart", "--all", fmt.Sprint("--count=", lenientCount), "--to-release=lenient")
 			_, lenient := listNodes()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -30,7 +31,7 @@ type node struct {
 
 	degradation degradation
 	release     *release
-	// verifyMode, unless it is empty, replaces the mode of the genesis.
+	// verifyMode is by default chain.VerifyBudgeted, which runs more of the engine.
 	verifyMode chain.Verification
 	// buildNumber distinguishes the binaries of one release.
 	buildNumber         uint8
@@ -109,7 +110,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config := engine.Config{
 		Genesis: c.genesis, Self: n.getValidator(), Random: random, RootHeader: rootHeader, IsDiskUnverified: n.disk.isUnverified,
-		Authority: n.newAuthority(), Verify: n.verifyMode, Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
+		Authority: n.newAuthority(), Verify: cmp.Or(n.verifyMode, chain.VerifyBudgeted), Timing: c.timing, ReadWallClock: func() time.Time { return time.Time{}.Add(n.readClock()) },
 	}
 	n.process = process{
 		engine:    engine.New(config, state),

@@ -72,7 +72,7 @@ func (n *node) getKey() verdict.Key {
 }
 
 func (n *node) newAuthority() *verdict.Authority {
-	return &verdict.Authority{Key: n.getKey(), Machine: uint64(n.machine.id), GenesisHash: n.cluster.genesis.Hash, PublicKeys: n.cluster.accounts}
+	return &verdict.Authority{Key: n.getKey(), Binary: n.getKey().GetBuild(), Machine: uint64(n.machine.id), GenesisHash: n.cluster.genesis.Hash, PublicKeys: n.cluster.accounts}
 }
 
 // acceptsSignature is the node's signature check, with the faults that are not deterministic.

@@ -284,6 +284,7 @@ func (w *world) createNetwork() {
 	arguments := []string{
 		"up", "--nodes", fmt.Sprint(w.nodeCount), "--accounts", fmt.Sprint(accountCount), "--balance", fmt.Sprint(openingBalance), "--archive", fmt.Sprint(w.archiveCount),
 		"--depth", fmt.Sprint(w.depth), "--snapshot-interval", fmt.Sprint(w.snapshotInterval), "--eviction-timeout", w.evictionTimeout.String(), "--client-accounts", clientAccountRange,
+		"--verify", "budgeted",
 	}
 	for index := range w.storeCount {
 		arguments = append(arguments, "--history-store", ensureDirectory(filepath.Join(w.directory, fmt.Sprint("store", index))))

@@ -86,7 +86,7 @@ def check_verdicts_were_used(evidence: Evidence) -> Iterator[Case]:
     """Above the signature budget validators rely on verdicts, and none of them finds a forgery."""
     statuses = [exchange.documents[0] for exchange in evidence.list_successes("status")]
     send_times = [row.sent_time for row in evidence.record.rows if row.sent_time]
-    if (rate := len(send_times) / (max(send_times) - min(send_times))) > SIGNATURE_BUDGET:
+    if (rate := len(send_times) / (max(send_times) - min(send_times))) > SIGNATURE_BUDGET and any(status.get("verify") == "budgeted" for status in statuses):
         yield PASSED if any(status.get("relies_on_verdicts") for status in statuses) else Case(f"no node relied on verdicts at {rate:.0f}/s")
     for status in statuses:
         yield Case(f"a node reports {status['forgeries']}") if status.get("forgeries") else PASSED
