@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -118,4 +119,43 @@ func TestAccountChangeHasStrictFields(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, test.expected, response.StatusCode, test.fields)
 	}
+}
+
+// signBatch returns a payment of account 2, and then payment with the first key of account 1.
+func (o *keyOwner) signBatch(payment client.Payment) []client.Transfer {
+	return []client.Transfer{o.signer.Sign(o.GetKey(2), client.Payment{From: 2, To: 3, Amount: 1}), o.signer.Sign(o.keys[0], payment)}
+}
+
+func TestBatchWithAReplacedKeySubmitsNothing(t *testing.T) {
+	o := newKeyOwner(t)
+	replacement := o.replaceKey()
+	o.passKeyDelay()
+	_, err := o.node.SubmitBatch(t.Context(), o.signBatch(client.Payment{From: 1, To: 2, Nonce: 1}), 0)
+	failure, isAPIError := errors.AsType[*client.Error](err)
+	require.True(t, isAPIError, err)
+	require.Equal(t, []any{client.CodeKeyReplaced, new(1)}, []any{failure.Code, failure.Index})
+	require.Zero(t, o.Nodes[0].GetStatus().PendingTransfers)
+
+	results, err := o.node.SubmitBatch(t.Context(), o.signBatch(replacement), 0)
+	require.NoError(t, err)
+	require.Equal(t, client.StatusAccepted, results[1].Status, "a settled nonce comes before the key")
+}
+
+func TestKeyThatIsReplacedDuringABatchRefusesOnlyItsMember(t *testing.T) {
+	o := newKeyOwner(t)
+	o.replaceKey()
+	o.Nodes[0].SetCutOff(true)
+	var results []client.Result
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		results, err = o.node.SubmitBatch(t.Context(), o.signBatch(client.Payment{From: 1, To: 2, Nonce: 1}), 30*time.Second)
+		failure <- err
+	}()
+	require.Eventually(t, func() bool { return o.Nodes[0].GetStatus().PendingTransfers == 2 }, 30*time.Second, time.Millisecond)
+	o.passKeyDelay()
+	o.Nodes[0].SetCutOff(false)
+	o.AcceptBlock()
+	require.NoError(t, <-failure, "a 4xx would say that no member was submitted")
+	require.Equal(t, []string{client.StatusAccepted, client.StatusRefused, client.CodeKeyReplaced}, []string{results[0].Status, results[1].Status, results[1].Reason})
 }

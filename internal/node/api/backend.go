@@ -19,9 +19,9 @@ import (
 var (
 	// ErrPoolFull means that Submit did not take a transfer, which the client may send again later.
 	ErrPoolFull = errors.New("the transfer pool is full")
-	// ErrAccountFull is an ErrPoolFull that is due to transfers which wait for earlier nonces. The node
+	// ErrAccountFull is an ErrPoolFull that is due to transfers which wait. The node
 	// may still take those of other accounts.
-	ErrAccountFull = fmt.Errorf("%w of transfers that wait for earlier nonces", ErrPoolFull)
+	ErrAccountFull = fmt.Errorf("%w of transfers that wait for earlier nonces, a key or a rival", ErrPoolFull)
 	// ErrAlreadyPending means that the node held the transfer before this call of Submit.
 	ErrAlreadyPending = errors.New("the transfer is already pending")
 	// ErrNonceSettled means that the ledger has used or expired the nonce of a submitted transfer.

@@ -96,6 +96,10 @@ func (e *apiError) isRetryable() bool {
 	return e.StatusCode == http.StatusTooManyRequests || e.StatusCode == http.StatusServiceUnavailable
 }
 
+func (e *apiError) callsRequestInvalid() bool {
+	return e.StatusCode < http.StatusInternalServerError && !e.isRetryable()
+}
+
 func (s *Server) writeError(writer http.ResponseWriter, err error) {
 	failure := s.convertError(err)
 	s.completeError(failure, writer.Header().Set)

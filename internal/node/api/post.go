@@ -15,7 +15,8 @@ import (
 )
 
 // postTransfers serves POST /v1/transfers. Validation is atomic: if one member of a batch is
-// invalid, none is submitted. Admission is not: an error after it lists every result.
+// invalid, none is submitted. Admission is not: an error after it lists every result, and
+// for a batch it is never one that calls the request invalid.
 func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request) error {
 	wait, err := parseDuration(request.URL.Query(), "wait", 0, 0, maxWait)
 	if err != nil {
@@ -32,7 +33,7 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	u.submitTransfers(waiters)
-	results, failure := u.collectResults(waiters, wait)
+	results, failure := u.collectResults(waiters, wait, isBatch)
 	view := u.getChainView(s.getCurrentState().State)
 	for index := range results {
 		results[index].ChainView = view
@@ -96,8 +97,13 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 		if err != nil {
 			return nil, isBatch, err
 		}
-		if position := slices.IndexFunc(checked, func(w *waiter) bool { return w.err != nil }); position >= 0 {
-			return nil, isBatch, u.server.describeInvalidMember(checked[position], isBatch)
+		for _, w := range checked {
+			if isBatch && w.err == nil {
+				w.err = u.server.checkKeyIsNotReplaced(w)
+			}
+			if w.err != nil {
+				return nil, isBatch, u.server.describeInvalidMember(w, isBatch)
+			}
 		}
 		waiters = append(waiters, checked...)
 	}
@@ -148,7 +154,8 @@ func (s *Server) describeInvalidMember(invalid *waiter, isBatch bool) error {
 
 // collectResults returns when all waiters are decided, one has failed, or wait has passed. It always
 // waits for look-ups, so that a resubmission gets its original outcome. failure is the first cause.
-func (u *submitter) collectResults(waiters []*waiter, wait time.Duration) (results []client.Result, failure *apiError) {
+// A member of a batch that has become invalid since its validation is only refused.
+func (u *submitter) collectResults(waiters []*waiter, wait time.Duration, isBatch bool) (results []client.Result, failure *apiError) {
 	s := u.server
 	results = make([]client.Result, len(waiters))
 	isLookupDue := func(w *waiter) bool { return w.wasSettled && results[w.index].Status == "" }
@@ -158,8 +165,9 @@ func (u *submitter) collectResults(waiters []*waiter, wait time.Duration) (resul
 		answers, moreDue := s.waiters.takeAnswers(u.target)
 		for _, w := range answers {
 			var cause *apiError
-			results[w.index], cause = s.buildResult(w)
-			failure = cmp.Or(failure, cause)
+			if results[w.index], cause = s.buildResult(w); cause != nil && (!isBatch || !cause.callsRequestInvalid()) {
+				failure = cmp.Or(failure, cause)
+			}
 		}
 		if !moreDue || (isExpired || failure != nil) && !slices.ContainsFunc(waiters, isLookupDue) {
 			s.addPendingResults(waiters, results)

@@ -1,10 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -125,10 +125,13 @@ func (d *memberDecoder) checkSignatures(waiters []*waiter) {
 func (d *memberDecoder) tryOtherKeys(w *waiter) {
 	s, sender := d.server, w.Transfer.From
 	keys := d.keys.AppendKeys(nil, sender, maxTriedKeys)
-	for _, key := range slices.DeleteFunc(slices.Clone(keys), func(key keytable.Key) bool { return key.Number == w.keyNumber }) {
-		if w.setKey(key); s.verifier.VerifyAll([]chain.Transfer{w.Transfer}) {
+	failedNumber, nextKeyHeight := w.keyNumber, uint64(0)
+	for _, key := range keys {
+		if w.setKey(key); key.Number != failedNumber && s.verifier.VerifyAll([]chain.Transfer{w.Transfer}) {
+			w.nextKeyHeight = nextKeyHeight
 			return
 		}
+		nextKeyHeight = key.FirstHeight
 	}
 	if len(keys) == maxTriedKeys && keys[maxTriedKeys-1].Number > 0 {
 		w.err = s.backend.ReadLedger(func(accounts Ledger, _ uint64) {
@@ -140,4 +143,17 @@ func (d *memberDecoder) tryOtherKeys(w *waiter) {
 	}
 	w.err = s.deferIfUndecided(newError(http.StatusUnprocessableEntity, client.CodeBadSignature,
 		"the signature is not valid for account %d on this network; check the key and the genesis hash", sender), sender, keys[0].Number+1)
+}
+
+// checkKeyIsNotReplaced returns ErrKeyReplaced if Backend.Submit would, for a waiter with a valid signature.
+func (s *Server) checkKeyIsNotReplaced(w *waiter) (refusal error) {
+	if w.nextKeyHeight == 0 {
+		return nil
+	}
+	err := s.backend.ReadLedger(func(accounts Ledger, height uint64) {
+		if w.nextKeyHeight <= height+1 && accounts.GetNonceState(w.Transfer.NonceKey()) == ledger.NonceUnused {
+			refusal = ErrKeyReplaced
+		}
+	})
+	return cmp.Or(err, refusal)
 }

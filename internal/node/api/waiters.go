@@ -19,8 +19,9 @@ type waiter struct {
 	searchedAt time.Time
 	// submittedHeight was accepted before Backend.Submit.
 	submittedHeight uint64
-	// keyNumber is the keytable.Key.Number of Transfer.SenderKey.
-	keyNumber int
+	// keyNumber is the keytable.Key.Number of Transfer.SenderKey. The next key counts from nextKeyHeight, which may be 0 while that is not in force.
+	keyNumber     int
+	nextKeyHeight uint64
 
 	use chain.NonceUse
 	err error
