@@ -153,7 +153,7 @@ func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 		minWindow = min(max(maxIdleWindows/rosterSize, minIdleNodeWindow), minNodeWindow)
 	}
 	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/rosterSize, minWindow+int(a.answerCount*float64(windowTime)/float64(rateTime)))
-	// Transfers outside their nonce window are no load, since no block can take them.
+	// Waiting transfers are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {
 		a.hadRoomAt = now
@@ -171,7 +171,7 @@ func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	if a.countedAt == 0 || now-a.countedAt > waitingCountInterval {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
-			if f.pending.waitingCounts.byAccount[entry.From] == 0 || !f.isAwaitingNonces(entry) {
+			if f.pending.waitingCounts.byAccount[entry.From] == 0 || !f.isStillBarred(entry) && !f.isAwaitingNonces(entry) {
 				a.add(entry.From, !entry.IsOverdue(now))
 			}
 		}

@@ -40,7 +40,7 @@ type PendingTransfer struct {
 // ListPending returns the transfers that clients wait for at now.
 func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer) {
 	for entry := range f.pending.All() {
-		transfers = append(transfers, PendingTransfer{entry.Transfer, now - entry.BornAt, entry.IsDelegated, entry.IsExempt()})
+		transfers = append(transfers, PendingTransfer{*entry.GetNewestSignature(), now - entry.BornAt, entry.IsDelegated, entry.IsExempt()})
 	}
 	for _, arrived := range slices.Concat(f.inbox.verifying, f.inbox.overdue) {
 		if arrived.isDelegated {
@@ -51,10 +51,14 @@ func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer)
 }
 
 // AdoptPending makes a verified transfer pending that was admitted earlier, unless its nonce is settled, or a recovery has dropped its accounts or its key.
+// No client waits for one that a peer has delegated, so that may also yield to maxRivals others.
 func (f *Forwarder) AdoptPending(transfer *PendingTransfer) {
-	if !f.isSettled(transfer.NonceKey()) && !f.pending.Contains(transfer.Payment) && f.getDurableAuthority(&transfer.Transfer) != keytable.Unknown {
-		f.pending.Adopt(f.step.Now, &transfer.Transfer, f.step.Now-transfer.Age, transfer.IsAdopted)
+	if f.isSettled(transfer.NonceKey()) || f.pending.Contains(transfer.Payment) || f.getDurableAuthority(&transfer.Transfer) == keytable.Unknown {
+		return
+	} else if transfer.IsAdopted && f.hasRivalLimit(&f.pending, &transfer.Transfer) {
+		return
 	}
+	f.pending.Adopt(f.step.Now, &transfer.Transfer, f.step.Now-transfer.Age, transfer.IsAdopted)
 }
 
 // delegation is the state of a node that drains or shuts down.

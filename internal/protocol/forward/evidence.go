@@ -47,21 +47,26 @@ func (l *link) containsSigned(transfer *chain.Transfer) bool {
 
 // updateSignature reports whether l holds the payment of transfer. If that was left out of the blocks, it sends the
 // payment again with the new signature, since the peers may have found the old one invalid. Otherwise the first
-// signature stays, by which a later client sees that the payment is not its own. A signature with a newer key always replaces it.
+// signature stays, by which a later client sees that the payment is not its own.
 func (f *Forwarder) updateSignature(l *link, transfer *chain.Transfer) (isHeld bool) {
 	entry := l.FindPayment(transfer.Payment)
 	if entry == nil {
 		return false
 	}
-	isReplaced := entry.Signature != transfer.Signature && f.isLeftOut(entry)
 	if entry.SenderKey != transfer.SenderKey {
-		isReplaced = f.getKeyNumber(transfer) > f.getKeyNumber(&entry.Transfer)
-	}
-	if isReplaced {
-		entry.Signature, entry.SenderKey, entry.NonceCache = transfer.Signature, transfer.SenderKey, mempool.NonceCache{}
-		l.Requeue(f.step.Now, entry)
+		f.mergeSignatures(l, entry, transfer)
+	} else if entry.Signature != transfer.Signature && f.isLeftOut(entry) {
+		next := entry.NextSignature
+		f.replaceSignature(l, entry, transfer)
+		entry.NextSignature = next
 	}
 	return true
+}
+
+// replaceSignature gives entry the signature and the key of signed as its only ones, and sends it again.
+func (f *Forwarder) replaceSignature(l *link, entry *mempool.Entry, signed *chain.Transfer) {
+	entry.Signature, entry.SenderKey, entry.NextSignature, entry.NonceCache = signed.Signature, signed.SenderKey, nil, mempool.NonceCache{}
+	l.Requeue(f.step.Now, entry)
 }
 
 // isLeftOut reports whether entry is undecided although the chain has had room for it for several blocks.

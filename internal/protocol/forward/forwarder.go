@@ -28,7 +28,7 @@ var (
 	ErrPoolFull     = errors.New("the node holds its limit of pending transfers")
 	ErrNonceSettled = errors.New("the transfer's nonce is already used or expired")
 	// ErrAccountFull is an ErrPoolFull after which the node still takes transfers that open no gap.
-	ErrAccountFull = fmt.Errorf("%w that wait for earlier nonces", ErrPoolFull)
+	ErrAccountFull = fmt.Errorf("%w that wait for earlier nonces, a key or a rival", ErrPoolFull)
 )
 
 // Forwarder holds transfers for clients and for peers.
@@ -93,7 +93,7 @@ func (f *Forwarder) Submit(transfer *chain.Transfer, age time.Duration) error {
 	} else if err := f.checkKey(transfer); err != nil || f.updateSignature(&f.pending, transfer) {
 		return err
 	}
-	if err := f.checkRoom(transfer.NonceKey(), state, isRecent); err != nil {
+	if err := f.checkRoom(transfer, state, isRecent); err != nil {
 		f.noteRefusal()
 		return err
 	}

@@ -188,7 +188,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers, isVerified bool) me
 	return ack
 }
 
-// isBacklogFull reports whether the node holds maxProposerBacklog transfers that do not await earlier nonces.
+// isBacklogFull reports whether the node holds maxProposerBacklog transfers that do not wait.
 func (f *Forwarder) isBacklogFull() bool {
 	count := f.pool.Len() + f.inbox.countTransfers()
 	return count >= maxProposerBacklog && count-f.countWaiting(&f.pool).total >= maxProposerBacklog
@@ -240,9 +240,10 @@ func (f *Forwarder) ConfirmTransfers(invalidIndexes []int) (notices []*chain.Hea
 	return notices, hasRefutedNotice
 }
 
-// addToPool adds a verified transfer, for which the pool has room.
+// addToPool adds a verified transfer, for which the pool has room. It drops one beyond maxRivals, whose sender
+// waits only for the nonce's decision.
 func (f *Forwarder) addToPool(arrived *arrival) {
-	if f.updateSignature(&f.pool, &arrived.Transfer) {
+	if f.updateSignature(&f.pool, &arrived.Transfer) || f.hasRivalLimit(&f.pool, &arrived.Transfer) {
 		return
 	}
 	entry := f.pool.Add(f.step.Now, &arrived.Transfer, arrived.bornAt)

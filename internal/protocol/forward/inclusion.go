@@ -42,6 +42,7 @@ func (f *Forwarder) parkEntry(l *link, entry *mempool.Entry, state ledger.NonceS
 	if state == ledger.NonceWaiting || state == ledger.NonceBarred {
 		delay = f.peers.GetBlockInterval()
 	}
+	l.mayHoldBarred = l.mayHoldBarred || state == ledger.NonceBarred
 	entry.Route = mempool.Route{IsProposed: entry.Route.IsProposed, AwaitsNonces: state == ledger.NonceWaiting}
 	l.scheduleCheck(entry, f.step.Now+delay)
 }
@@ -105,6 +106,8 @@ func (f *Forwarder) checkEntries(l *link) {
 		case !entry.IsTaken():
 		case state == ledger.NonceExpired && f.isSettled(entry.NonceKey()):
 			f.expireTransfers(entry.NonceKey())
+		case entry.NextSignature != nil && (state == ledger.NonceBarred || state == ledger.NonceWaiting):
+			f.replaceSignature(l, entry, entry.NextSignature)
 		case state == ledger.NonceBarred:
 			waitingCount++
 			f.handleBarred(l, entry)

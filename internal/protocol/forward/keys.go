@@ -50,6 +50,28 @@ func (f *Forwarder) getKeyNumber(transfer *chain.Transfer) int {
 	return number
 }
 
+// mergeSignatures takes the payment of entry, signed with another key. The entry keeps the signature with the newest key,
+// which is valid for longest. While the next block can hold only one with an older key, the entry is sent with that.
+func (f *Forwarder) mergeSignatures(l *link, entry *mempool.Entry, signed *chain.Transfer) {
+	tip, newest := f.chain.GetTip(), *entry.GetNewestSignature()
+	if f.getKeyNumber(signed) > f.getKeyNumber(&newest) {
+		newest = *signed
+	}
+	sent := &newest
+	for _, candidate := range [...]*chain.Transfer{&entry.Transfer, signed} {
+		if state := f.getTransferState(tip, candidate); state == ledger.NonceUnused || state == ledger.NonceUsed {
+			sent = candidate
+			break
+		}
+	}
+	if sent.SenderKey != entry.SenderKey {
+		f.replaceSignature(l, entry, sent)
+	}
+	if newest.SenderKey != entry.SenderKey {
+		entry.NextSignature = &newest
+	}
+}
+
 // handleBarred drops an entry that no block can hold any more, and refuses it if a client waits. It parks any other.
 func (f *Forwarder) handleBarred(l *link, entry *mempool.Entry) {
 	if f.isSettled(entry.NonceKey()) || f.getDurableAuthority(&entry.Transfer) != keytable.Replaced {

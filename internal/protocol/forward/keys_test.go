@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/ledger"
 	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/step"
@@ -60,18 +62,82 @@ func TestReplacedKeyIsRefusedOnlyOnceNoBlockCanHoldIt(t *testing.T) {
 	require.ErrorIs(t, forwarder.Submit(newTransfer(1, 0), 0), forward.ErrNonceSettled, "a settled nonce comes before the key")
 }
 
-func TestSignatureWithTheNewerKeyReplacesAPendingOne(t *testing.T) {
-	v, forwarder := startReplacement(t)
+func TestPaymentWithTwoSignaturesIsSentWithTheKeyInForce(t *testing.T) {
 	old, signedAgain := newTransfer(1, 1), newTransfer(1, 1)
 	signedAgain.SenderKey, signedAgain.Signature[0] = secondKey, 1
-	for _, transfer := range []*chain.Transfer{old, signedAgain, old} {
-		require.NoError(t, forwarder.Submit(transfer, 0))
+	for name, submissions := range map[string][]*chain.Transfer{"old key first": {old, signedAgain, old}, "new key first": {signedAgain, old, signedAgain}} {
+		t.Run(name, func(t *testing.T) {
+			v, forwarder := startReplacement(t)
+			for _, transfer := range submissions {
+				require.NoError(t, forwarder.Submit(transfer, 0))
+				runForwarder(v, forwarder, time.Millisecond)
+			}
+			require.False(t, forwarder.AwaitsKey(old.Payment))
+			require.Equal(t, *signedAgain, forwarder.ListPending(v.Now)[0].Transfer, "the next engine needs the signature that stays valid")
+			_, batches := runForwarder(v, forwarder, 500*time.Millisecond)
+			require.NotEmpty(t, batches)
+			for _, batch := range batches {
+				require.Equal(t, []chain.Transfer{*old}, batch.Transfers, "the new key is not in force yet")
+			}
+			acceptBlock(t, v, forwarder)
+			_, batches = runForwarder(v, forwarder, 500*time.Millisecond)
+			require.NotEmpty(t, batches)
+			require.Equal(t, []chain.Transfer{*signedAgain}, batches[0].Transfers)
+			require.Empty(t, listRefusals(v, forwarder))
+		})
 	}
-	_, batches := runForwarder(v, forwarder, 100*time.Millisecond)
-	require.Empty(t, batches, "its key is not in force yet")
-	acceptBlock(t, v, forwarder)
-	_, batches = runForwarder(v, forwarder, 500*time.Millisecond)
-	require.Equal(t, []chain.Transfer{*signedAgain}, batches[0].Transfers)
+}
+
+// replaceKeys accepts a block in which each of accounts replaces its key by secondKey with nonce.
+func replaceKeys(t *testing.T, h *holder, nonce uint64, accounts ...uint32) {
+	var changes []chain.Transfer
+	for _, account := range accounts {
+		changes = append(changes, chain.Transfer{Payment: chain.Payment{From: account, To: account, Nonce: nonce, PublicKey: secondKey}})
+	}
+	acceptBlock(t, h.Validator, h.Forwarder, changes...)
+}
+
+func signWithSecondKey(transfer *chain.Transfer) *chain.Transfer {
+	transfer.SenderKey = secondKey
+	return transfer
+}
+
+func TestTransfersThatAwaitAKeyHaveTheLimitsOfWaitingOnes(t *testing.T) {
+	h, accounts := newHolder(parttest.New(t, 1)), []uint32{1, 2, 3}
+	for _, account := range accounts {
+		fillAccountNonceWindow(t, h.Validator, account)
+	}
+	replaceKeys(t, h, nextNonceAtLimit, accounts...)
+	for _, account := range accounts {
+		for index := range uint64(mempool.MaxPending) {
+			if err := h.Submit(signWithSecondKey(newTransfer(account, 1<<40+2*index)), 0); err != nil {
+				require.ErrorIs(t, err, forward.ErrAccountFull)
+			}
+		}
+		h.Now += time.Second
+	}
+	require.LessOrEqual(t, h.CountPending(), 5120+len(accounts)*ledger.GuaranteedGaps)
+	for range h.Parameters.Depth {
+		acceptBlock(t, h.Validator, h.Forwarder)
+	}
+	require.NoError(t, h.Submit(newTransfer(4, 0), 0))
+}
+
+func TestTransfersThatAwaitAKeyAreNoCongestion(t *testing.T) {
+	h := newHolder(parttest.New(t, 6))
+	var accounts []uint32
+	for account := range uint32(parttest.AccountCount - 1) {
+		accounts = append(accounts, account+1)
+	}
+	replaceKeys(t, h, 0, accounts...)
+	for index := range 4000 {
+		require.NoError(t, h.Submit(signWithSecondKey(newTransfer(accounts[index%len(accounts)], uint64(1+index/len(accounts)))), 0))
+	}
+	h.AttachBlock(h.BuildBlock(h.Chain.GetRoot(), chain.Header{Flags: chain.FlagBacklog}))
+	for nonce := range uint64(150) {
+		h.Now += 10 * time.Millisecond
+		require.NoError(t, h.Submit(newTransfer(0, nonce), overdueAge))
+	}
 }
 
 func TestTransferWithoutItsKeyInForceProvesNoOmission(t *testing.T) {

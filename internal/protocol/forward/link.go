@@ -64,6 +64,8 @@ type link struct {
 	listsWork  bool
 	// waitingCounts caches the result of countWaiting.
 	waitingCounts waitingCounts
+	// mayHoldBarred is false if no entry is known to be ledger.NonceBarred.
+	mayHoldBarred bool
 }
 
 func (l *link) getUnackedTime(now time.Duration) time.Duration {

@@ -9,8 +9,9 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 )
 
-// A pending transfer outside its nonce window stays until another transfer is decided. So such
-// transfers never count against one that opens no gap, and they leave room for overdue ones.
+// A pending transfer waits if no next block can hold it: it is outside its nonce window, or its key is not in force.
+// Waiting transfers share one set of limits, whatever they wait for. They never count against a transfer that opens no gap
+// and whose key is in force, and they leave room for overdue ones.
 const (
 	maxWaitingPerAccount = 4915
 	maxWaiting           = 5120
@@ -22,11 +23,13 @@ const (
 	maxPendingInOrder      = 31 * mempool.MaxPending / 16
 	// An account with fewer than minSpareGaps left may use them up through other nodes before its transfers here are in a block.
 	minSpareGaps = ledger.MaxAccountGaps / 2
+	// maxRivals caps the transfers in one state that a queue holds for one nonce. One of them uses the nonce, and operations on a nonce visit them all.
+	maxRivals = 32
 	// waitingCountInterval is the least time between two counts, each of which may visit every entry of a queue.
 	waitingCountInterval = 250 * time.Millisecond
 )
 
-// waitingCounts counts the entries of a queue that awaited earlier nonces at countedAt, or when checkRoom admitted them since.
+// waitingCounts counts the entries of a queue that waited at countedAt, or when checkRoom admitted them since.
 type waitingCounts struct {
 	total     int
 	byAccount map[uint32]int
@@ -43,16 +46,38 @@ func (f *Forwarder) countWaiting(l *link) *waitingCounts {
 	if counts.byAccount == nil || f.step.Now-counts.countedAt >= waitingCountInterval {
 		*counts = waitingCounts{byAccount: map[uint32]int{}, countedAt: f.step.Now}
 		accounts := f.chain.GetState().Ledger
-		if !accounts.IsAnyNearGapLimit() {
+		if !l.mayHoldBarred && !accounts.IsAnyNearGapLimit() {
 			return counts
 		}
+		l.mayHoldBarred = false
 		for entry := range l.All() {
-			if accounts.IsNearGapLimit(entry.From) && f.isAwaitingNonces(entry) {
+			isBarred := f.isStillBarred(entry)
+			if l.mayHoldBarred = l.mayHoldBarred || isBarred; isBarred || accounts.IsNearGapLimit(entry.From) && f.isAwaitingNonces(entry) {
 				counts.add(entry.From)
 			}
 		}
 	}
 	return counts
+}
+
+// isStillBarred reports whether entry's key was not in force at its last check, and is not now. It reads no ledger for other entries.
+func (f *Forwarder) isStillBarred(entry *mempool.Entry) bool {
+	return entry.NonceCache.State == ledger.NonceBarred && f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceBarred
+}
+
+// hasRivalLimit reports whether l holds maxRivals transfers that compete with transfer and are in its state.
+func (f *Forwarder) hasRivalLimit(l *link, transfer *chain.Transfer) bool {
+	if l.FindFirst(transfer.NonceKey()) == nil {
+		return false
+	}
+	tip, count := f.chain.GetTip(), 0
+	state := f.getTransferState(tip, transfer)
+	for rival := range l.Find(transfer.NonceKey()) {
+		if f.getEntryState(tip, rival) == state {
+			count++
+		}
+	}
+	return count >= maxRivals
 }
 
 // isAwaitingNonces reports whether entry is outside its nonce window, or was and has not been released since.
@@ -62,17 +87,21 @@ func (f *Forwarder) isAwaitingNonces(entry *mempool.Entry) bool {
 	return f.isOutsideWindow(entry.NonceKey()) || wasWaiting && f.getEntryState(f.chain.GetTip(), entry) == ledger.NonceUnused
 }
 
-// checkRoom returns nil if the node takes a client's transfer with key, whose nonce has state.
-func (f *Forwarder) checkRoom(key chain.NonceKey, state ledger.NonceState, isRecent bool) error {
-	account, isTimely := key.Account, isRecent && f.peers.HasQuorum()
-	if state == ledger.NonceWaiting {
+// checkRoom returns nil if the node takes a client's transfer, which has state.
+func (f *Forwarder) checkRoom(transfer *chain.Transfer, state ledger.NonceState, isRecent bool) error {
+	key, account, isTimely := transfer.NonceKey(), transfer.From, isRecent && f.peers.HasQuorum()
+	if f.hasRivalLimit(&f.pending, transfer) {
+		return ErrAccountFull
+	}
+	if isBarred := state == ledger.NonceBarred; isBarred || state == ledger.NonceWaiting {
 		waiting := f.countWaiting(&f.pending)
 		// Past maxWaiting, an account's transfers that overtake each other in flight still find room.
 		count := waiting.byAccount[account]
 		isFull := count >= maxWaitingPerAccount || count >= ledger.GuaranteedGaps && waiting.total >= maxWaiting || !f.pending.HasRoom(account, 0, false)
-		if isFull && !f.hasReservedRoom(key) {
+		if isFull && (isBarred || !f.hasReservedRoom(key)) {
 			return ErrAccountFull
 		}
+		f.pending.mayHoldBarred = f.pending.mayHoldBarred || isBarred
 		waiting.add(account)
 		return nil
 	}

@@ -6,6 +6,7 @@
 package mempool
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ type Entry struct {
 	IsDelegated, IsInOrder, IsListed bool
 
 	NonceCache NonceCache
+	// NextSignature, unless it is nil, is the same payment, signed with a newer key of its sender.
+	NextSignature *chain.Transfer
 
 	// turn orders the recent entries, so that accounts alternate. It is 0 in an overdue one.
 	turn                           uint64
@@ -79,6 +82,9 @@ type Route struct {
 
 // IsOverdue reports whether the transfer has missed its promised time at now.
 func (e *Entry) IsOverdue(now time.Duration) bool { return now-e.BornAt >= OverdueAge }
+
+// GetNewestSignature returns the entry's payment, signed with the newest key with which its Queue got it.
+func (e *Entry) GetNewestSignature() *chain.Transfer { return cmp.Or(e.NextSignature, &e.Transfer) }
 
 // IsExempt reports whether CountExempt counts the entry.
 func (e *Entry) IsExempt() bool { return e.isExempt }
