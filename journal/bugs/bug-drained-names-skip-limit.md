@@ -17,3 +17,7 @@ Treating every unknown departure as a drain would bring back the [slow return af
 **Second fix.** The chain's format has since got a list of the evicted names, for the archive set. So the limit is now a rule of that format: only a listed
 name is exempt, or one that departed before the list begins. That replaces the proposer's memory, 81 lines, and with it the cause of [a stall](bug-voided-leave-blocks-roster.md), whose
 test now executes a real leave and a recovery. `TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted` passes, and `TestOnlyEvictedNamesReturnOutsideTheLimit` is new.
+
+**That fix broke release 4's chains.** A model that tested the upgrade saw that it changed the execution of a released format: a block of release 4 that admitted several drained names became invalid.
+The rule is again that of release 4. The proposer enforces the limit, and now reads the drained names from the chain's list instead of its memory. After a start from a snapshot it counts every join
+that is still pending there, which can delay a request by up to 32 blocks. `TestBlockMayAdmitDrainedNamesBeyondTheLimit` and `TestProposerThatStartsAfterTheJoinOfADrainedNameCountsIt` replace the last test.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-None. The proposer's count of drained names has since been replaced by a rule of the chain.
+None. The proposer's count of drained names has since been replaced by one that reads the chain's state.

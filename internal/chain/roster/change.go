@@ -11,7 +11,7 @@ const MinSizeAfterEviction = 3
 
 const (
 	// In any depth consecutive blocks, joins and leaves change at most a quarter of the roster and
-	// evictions at most a twentieth. One of each is always allowed, and an evicted node that returns is exempt.
+	// evictions at most a twentieth. One of each is always allowed, and a returning node is exempt.
 	requestDivisor, evictionDivisor = 4, 20
 	// A leave may shrink the roster to one member.
 	minSizeAfterLeave = 1
@@ -20,26 +20,19 @@ const (
 	lifetimeDepths = 4
 )
 
-// Evictions is the chain's record of the evicted nodes, as of the parent block. It is an *archiveset.Set.
-type Evictions interface {
-	ListEvictedNames() []string
-	GetUnlistedHeight() uint64
-}
-
 // Apply executes the changes of the block at height. It returns the next roster, which is r itself
 // if nothing changed, and the changes that took effect. The others were stale or over a limit.
 //
-// The join of an evicted name that still has its entry counts against no limit: after evictions, the
+// The join of a departed name that still has its entry counts against no limit: after evictions, the
 // roster is small exactly when most of its nodes need to return. Nor does the leave of a key that is not
 // staying. It changes no members, and only makes the earlier requests of its name stale.
-func (r *Roster) Apply(height uint64, changes []chain.RosterChange, evictions Evictions) (*Roster, []chain.RosterChange) {
-	return r.ApplyUnder(chain.CurrentFormat, chain.Rules2, height, changes, evictions)
+func (r *Roster) Apply(height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
+	return r.ApplyUnder(chain.CurrentFormat, chain.Rules2, height, changes)
 }
 
 // ApplyUnder is Apply for a block of any version. Under chain.Rules1, every join is limited, and only a
-// staying key can leave. In chain.Format0, a returning node can reuse only the first entry of its name,
-// and a drained name is exempt from the limit too.
-func (r *Roster) ApplyUnder(format chain.FormatVersion, rules chain.RuleVersion, height uint64, changes []chain.RosterChange, evictions Evictions) (*Roster, []chain.RosterChange) {
+// staying key can leave. In chain.Format0, a returning node can reuse only the first entry of its name.
+func (r *Roster) ApplyUnder(format chain.FormatVersion, rules chain.RuleVersion, height uint64, changes []chain.RosterChange) (*Roster, []chain.RosterChange) {
 	if len(changes) == 0 {
 		return r, nil
 	}
@@ -72,7 +65,7 @@ func (r *Roster) ApplyUnder(format chain.FormatVersion, rules chain.RuleVersion,
 				return member.Name == change.Validator.Name && next.isReusable(height, member)
 			}))
 		}
-		isLimited := formerSlot < 0 || format >= chain.Format1 && !r.mayBeEvicted(change.Validator.Name, evictions)
+		isLimited := formerSlot < 0
 		if isLimited && len(*recent) >= max(1, size/divisor) || next.IsStale(height, change) || !next.applyChange(height, change, formerSlot) {
 			continue
 		}
@@ -86,11 +79,30 @@ func (r *Roster) ApplyUnder(format chain.FormatVersion, rules chain.RuleVersion,
 	return next.buildIndex(), applied
 }
 
-// mayBeEvicted reports whether the departed name is listed in evictions, or left before that list begins.
-func (r *Roster) mayBeEvicted(name string, evictions Evictions) bool {
-	return slices.Contains(evictions.ListEvictedNames(), name) || !slices.ContainsFunc(r.members, func(member Member) bool {
-		return member.Name == name && member.changedAt > evictions.GetUnlistedHeight()
-	})
+// CountAllowedRequests returns how many limited joins and leaves the block at height may apply.
+func (r *Roster) CountAllowedRequests(height uint64) int {
+	count := max(1, r.GetSize(height)/requestDivisor)
+	for _, changeHeight := range r.requested {
+		if changeHeight+r.depth > height {
+			count--
+		}
+	}
+	return count
+}
+
+// IsLimitedRequest reports whether Apply counts change against the limit on joins and leaves.
+func (r *Roster) IsLimitedRequest(height uint64, change chain.RosterChange) bool {
+	return change.Kind == chain.Join && r.findFormerSlot(height, change.Validator.Name) < 0 || change.Kind == chain.Leave && r.isStaying(change.Validator.ID)
+}
+
+// GetLastChangeHeight returns the height of the last block that changed an entry of name, or 0.
+func (r *Roster) GetLastChangeHeight(name string) (height uint64) {
+	for _, member := range r.members {
+		if member.Name == name {
+			height = max(height, member.changedAt)
+		}
+	}
+	return height
 }
 
 // findFormerSlot returns a slot that name has departed from, or -1 if it has none or is a member at

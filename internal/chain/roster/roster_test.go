@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/wire"
 )
 
@@ -30,20 +29,20 @@ func buildRoster(size int) *Roster {
 func TestChangesApplyAfterDepthAndOnlyOnce(t *testing.T) {
 	leave := []chain.RosterChange{{Kind: chain.Leave, RequestHeight: 9, Validator: buildValidator(1, 0)}}
 	join := []chain.RosterChange{{Kind: chain.Join, RequestHeight: 15, Validator: buildValidator(1, 0)}}
-	r, _ := buildRoster(4).Apply(10, leave, new(archiveset.Set))
+	r, _ := buildRoster(4).Apply(10, leave)
 	if before, after := r.GetSize(13), r.GetSize(14); before != 4 || after != 3 {
 		t.Fatalf("sizes at heights 13 and 14 are %d and %d, expected 4 and 3", before, after)
 	}
-	if r, _ = r.Apply(16, join, new(archiveset.Set)); r.GetSize(20) != 4 {
+	if r, _ = r.Apply(16, join); r.GetSize(20) != 4 {
 		t.Fatalf("size after the rejoin is %d, expected 4", r.GetSize(20))
 	}
-	if _, applied := r.Apply(21, leave, new(archiveset.Set)); len(applied) != 0 {
+	if _, applied := r.Apply(21, leave); len(applied) != 0 {
 		t.Error("a leave from before the rejoin was applied again")
 	}
 }
 
 func TestJoinRetiresTheOldKeyOfItsName(t *testing.T) {
-	r, _ := buildRoster(2).Apply(1, []chain.RosterChange{{Kind: chain.Join, Validator: buildValidator(0, 1)}}, new(archiveset.Set))
+	r, _ := buildRoster(2).Apply(1, []chain.RosterChange{{Kind: chain.Join, Validator: buildValidator(0, 1)}})
 	if actual, expected := r.ListMembers(1+testDepth), []chain.Validator{buildValidator(1, 0), buildValidator(0, 1)}; !slices.Equal(actual, expected) {
 		t.Errorf("members are %v, expected %v", actual, expected)
 	}
@@ -54,14 +53,14 @@ func TestEvictedNodesReturnInOneBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, height := buildRoster(15), uint64(1)
 			for index := 6; index < 15; index, height = index+1, height+testDepth {
-				r, _ = r.Apply(height, []chain.RosterChange{{Kind: chain.Evict, RequestHeight: height - 1, Validator: buildValidator(index, 0)}}, new(archiveset.Set))
+				r, _ = r.Apply(height, []chain.RosterChange{{Kind: chain.Evict, RequestHeight: height - 1, Validator: buildValidator(index, 0)}})
 			}
 			var joins []chain.RosterChange
 			for _, index := range []int{14, 13, 12, 11, 10, 9, 8, 7, 6, 15, 16} { // The last two are new.
 				joins = append(joins, chain.RosterChange{Kind: chain.Join, RequestHeight: height - 1, Validator: buildValidator(index, keyIndex)})
 			}
 			for rules, expected := range map[chain.RuleVersion]int{chain.Rules1: 6 + 1, chain.Rules2: 15 + 1} {
-				if next, _ := r.ApplyUnder(chain.Format0, rules, height, joins, new(archiveset.Set)); r.GetSize(height) != 6 || next.GetSize(height+testDepth) != expected {
+				if next, _ := r.ApplyUnder(chain.Format0, rules, height, joins); r.GetSize(height) != 6 || next.GetSize(height+testDepth) != expected {
 					t.Errorf("under version %d, the roster grows from %d to %d, expected 6 to %d", rules, r.GetSize(height), next.GetSize(height+testDepth), expected)
 				}
 			}
@@ -69,49 +68,29 @@ func TestEvictedNodesReturnInOneBlock(t *testing.T) {
 	}
 }
 
-func TestOnlyEvictedNamesReturnOutsideTheLimit(t *testing.T) {
-	const joinHeight = 100
-	for name, test := range map[string]struct {
-		kind                          chain.ChangeKind
-		unlistedHeight, expectedCount uint64
-	}{"evicted": {chain.Evict, 0, 3}, "drained": {chain.Leave, 0, 1}, "drained before the list begins": {chain.Leave, joinHeight - 1, 3}} {
-		r, evictions := buildRoster(8), new(archiveset.Set).WithUnlistedHeight(test.unlistedHeight)
-		var applied, joins []chain.RosterChange
-		for index, height := 5, uint64(1); index < 8; index, height = index+1, height+testDepth {
-			r, applied = r.Apply(height, []chain.RosterChange{{Kind: test.kind, RequestHeight: height - 1, Validator: buildValidator(index, 0)}}, evictions)
-			evictions = evictions.RecordEvictions(height, applied)
-			joins = append(joins, chain.RosterChange{Kind: chain.Join, RequestHeight: joinHeight - 1, Validator: buildValidator(index, 0)})
-		}
-		if _, applied = r.Apply(joinHeight, joins, evictions); uint64(len(applied)) != test.expectedCount {
-			t.Errorf("%s: %d joins took effect, expected %d", name, len(applied), test.expectedCount)
-		}
-	}
-}
-
 func TestLeaveOfANonMemberCancelsItsEarlierJoins(t *testing.T) {
-	evictions := new(archiveset.Set).WithUnlistedHeight(100) // No departed name is limited, so only a stale join is ignored.
-	evicted, _ := buildRoster(5).Apply(1, []chain.RosterChange{{Kind: chain.Evict, Validator: buildValidator(4, 0)}}, evictions)
+	evicted, _ := buildRoster(5).Apply(1, []chain.RosterChange{{Kind: chain.Evict, Validator: buildValidator(4, 0)}})
 	for name, r := range map[string]*Roster{"new": buildRoster(4), "evicted": evicted} {
 		t.Run(name, func(t *testing.T) {
 			const leaveHeight = 30
 			leave := []chain.RosterChange{{Kind: chain.Leave, RequestHeight: leaveHeight - 1, Validator: buildValidator(4, 0)}}
-			if _, applied := r.ApplyUnder(chain.Format0, chain.Rules1, leaveHeight, leave, evictions); len(applied) != 0 {
+			if _, applied := r.ApplyUnder(chain.Format0, chain.Rules1, leaveHeight, leave); len(applied) != 0 {
 				t.Error("version 1 applied the leave of a non-member")
 			}
-			r, _ := r.Apply(leaveHeight, leave, evictions)
+			r, _ := r.Apply(leaveHeight, leave)
 			// The newcomer must not take the slot of the entry that cancels the joins.
-			r, _ = r.Apply(leaveHeight+1, []chain.RosterChange{{Kind: chain.Join, RequestHeight: leaveHeight, Validator: buildValidator(5, 0)}}, evictions)
+			r, _ = r.Apply(leaveHeight+1, []chain.RosterChange{{Kind: chain.Join, RequestHeight: leaveHeight, Validator: buildValidator(5, 0)}})
 			if before, after := r.GetSize(leaveHeight), r.GetSize(leaveHeight+1+testDepth); before != 4 || after != 5 {
 				t.Errorf("the roster grows from %d to %d members, expected 4 to 5", before, after)
 			}
 			for height := uint64(leaveHeight + 2); height < 100; height++ {
 				join := chain.RosterChange{Kind: chain.Join, RequestHeight: leaveHeight - 1, Validator: buildValidator(4, int(height%2))}
-				if _, applied := r.Apply(height, []chain.RosterChange{join}, evictions); len(applied) != 0 {
+				if _, applied := r.Apply(height, []chain.RosterChange{join}); len(applied) != 0 {
 					t.Fatalf("block %d applied a join from before the leave", height)
 				}
 			}
 			join := chain.RosterChange{Kind: chain.Join, RequestHeight: leaveHeight, Validator: buildValidator(4, 0)}
-			if _, applied := r.Apply(leaveHeight+2, []chain.RosterChange{join}, evictions); len(applied) != 1 {
+			if _, applied := r.Apply(leaveHeight+2, []chain.RosterChange{join}); len(applied) != 1 {
 				t.Error("a join from after the leave was ignored")
 			}
 		})
@@ -135,7 +114,7 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 					Validator: buildValidator(rapid.IntRange(0, 30).Draw(t, "name"), rapid.IntRange(0, 1).Draw(t, "key")),
 				}
 			}), 0, 6).Draw(t, "changes")
-			next, applied := r.ApplyUnder(chain.Format0, rules, height, changes, new(archiveset.Set))
+			next, applied := r.ApplyUnder(chain.Format0, rules, height, changes)
 			for fixed := height + 1; fixed < height+testDepth; fixed++ {
 				if !slices.Equal(r.ListMembers(fixed), next.ListMembers(fixed)) {
 					t.Fatalf("block %d changed the members of height %d", height, fixed)

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 )
 
@@ -30,7 +29,7 @@ func countSlotsAfterReturns(t *testing.T, format chain.FormatVersion) int {
 	members, wiped, height := roster.New(depth, validators, 1), validators[3], uint64(0)
 	applyChange := func(kind chain.ChangeKind) {
 		var applied []chain.RosterChange
-		members, applied = members.ApplyUnder(format, chain.Rules2, height+1, []chain.RosterChange{{Kind: kind, RequestHeight: height, Validator: wiped}}, new(archiveset.Set))
+		members, applied = members.ApplyUnder(format, chain.Rules2, height+1, []chain.RosterChange{{Kind: kind, RequestHeight: height, Validator: wiped}})
 		require.Len(t, applied, 1)
 		height += depth
 	}

@@ -57,7 +57,7 @@ func (r *Result) applyHistoryChange(height uint64, startsEpoch bool, change chai
 // applyRosterChanges returns the roster after a child of base, and the changes that took effect.
 func (s *State) applyRosterChanges(base *tip, header *chain.Header, changes []chain.RosterChange) (*roster.Roster, []chain.RosterChange, error) {
 	if header.Epoch == base.epoch {
-		next, applied := base.roster.ApplyUnder(header.Format, header.Rules, header.Height, changes, base.archives)
+		next, applied := base.roster.ApplyUnder(header.Format, header.Rules, header.Height, changes)
 		return next, applied, nil
 	}
 	var survivors []chain.Validator

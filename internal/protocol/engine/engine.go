@@ -109,7 +109,7 @@ func New(config Config, state *execution.State) *Engine {
 func (e *Engine) Restore(record chain.Record) (*Output, error) {
 	e.step.BeginOutput()
 	err := e.chain.Restore(record)
-	e.chain.TakeChanges() // Start adopts the restored state as a whole.
+	e.membership.NoteCommitted(e.chain.TakeChanges().Committed) // Start adopts the rest of the restored state as a whole.
 	return e.step.TakeOutput(), err
 }
 
@@ -188,6 +188,7 @@ func (e *Engine) applyChanges() {
 	if len(changes.Committed) > 0 {
 		e.adoptRoster()
 		e.gates.NoteProgress()
+		e.membership.NoteCommitted(changes.Committed)
 	}
 	e.verifier.NoteChanges(&changes)
 	e.peers.SetNeedsCommonBuild(e.verifier.IsOverBudget())

@@ -111,11 +111,11 @@ func (m *Membership) selectSafeChanges(parent *consensus.Node, requests []chain.
 // tryChanges returns the changes that take effect in a child of parent, and whether they keep the quorum.
 func (m *Membership) tryChanges(parent *consensus.Node, requests, evictions []chain.RosterChange) (effective []chain.RosterChange, isSafe bool) {
 	// Evictions follow the joins, so that one block can replace a silent member of a roster of three.
-	archives, height := m.chain.GetState().Archives, parent.Height+1
-	if parent.Result != nil {
-		archives = parent.Result.Archives
+	members, height := m.chain.GetRoster(parent), parent.Height+1
+	next, effective := members.Apply(height, slices.Concat(requests, evictions))
+	if allowed := m.limitRequests(parent, effective); len(allowed) < len(effective) {
+		next, effective = members.Apply(height, allowed)
 	}
-	next, effective := m.chain.GetRoster(parent).Apply(height, slices.Concat(requests, evictions), archives)
 	return effective, len(effective) == 0 || m.keepsLiveQuorum(next, height, !slices.ContainsFunc(effective, m.isOldJoin))
 }
 

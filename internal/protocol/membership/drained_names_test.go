@@ -25,7 +25,7 @@ func (p *rosterProposer) acceptBlockInEpoch(epoch uint32, changes []chain.Roster
 	block, _ := p.Chain.GetState().Build(nil, chain.Header{Epoch: epoch}, changes, nil)
 	require.NoError(p.t, p.Chain.ImportAccepted([]*chain.Block{block}))
 	p.SyncLog()
-	p.Chain.TakeChanges()
+	p.members.NoteCommitted(p.Chain.TakeChanges().Committed)
 	p.Peers.AdoptRoster(false)
 	p.Peers.Refresh()
 	p.PassTime(time.Second, 8)
@@ -110,4 +110,19 @@ func TestJoinLimitCoversNamesDrainedBeforeTheProposerStarted(t *testing.T) {
 	p := removeHalfOfRoster(t, chain.Leave)
 	p.members = membership.New(p.Context, p.Chain, p.Peers, p.Gates)
 	require.Equal(t, []int{0, 32, 64, 96}, p.listJoinOffsets())
+}
+
+func TestProposerThatStartsAfterTheJoinOfADrainedNameCountsIt(t *testing.T) {
+	p := removeHalfOfRoster(t, chain.Leave)
+	p.acceptBlock(p.listChanges(chain.Join)[:1])
+	p.members = membership.New(p.Context, p.Chain, p.Peers, p.Gates)
+	require.Equal(t, []int{31, 63, 95}, p.listJoinOffsets())
+}
+
+// A proposer of release 4 admits drained names of which it does not know, so its blocks must stay valid.
+func TestBlockMayAdmitDrainedNamesBeyondTheLimit(t *testing.T) {
+	p := removeHalfOfRoster(t, chain.Leave)
+	p.acceptBlock(p.listChanges(chain.Join))
+	state := p.Chain.GetState()
+	require.Equal(t, 8, state.Roster.GetSize(state.Height+p.Parameters.Depth))
 }

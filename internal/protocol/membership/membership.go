@@ -50,14 +50,17 @@ type Membership struct {
 	// hasLeft says that the remaining roster no longer needs this node's answers.
 	hasLeft bool
 
-	requests []request
+	drainedJoins drainedJoins
+	requests     []request
 	// hasNewRequest says that a request has come since the last SelectChanges.
 	hasNewRequest bool
 }
 
 // New returns the Membership of a running node.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, gates *readiness.Gates) *Membership {
-	return &Membership{step: context, chain: blocks, peers: view, gates: gates, maxJoinHeight: math.MaxUint64}
+	m := &Membership{step: context, chain: blocks, peers: view, gates: gates, maxJoinHeight: math.MaxUint64}
+	m.drainedJoins = newDrainedJoins(m.getDepartures(blocks.GetRoot()), context.Parameters.Depth)
+	return m
 }
 
 // GetMode returns the current Mode.

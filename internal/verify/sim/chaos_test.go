@@ -62,7 +62,7 @@ func TestExposedDiskExcusesNoStall(t *testing.T) {
 func TestLostKeyExcusesNoStallUntilTheSpareHasLeft(t *testing.T) {
 	c, err := NewCluster(1, 3, chain.DefaultParameters())
 	require.NoError(t, err)
-	table, _ := c.checker.getRoster().Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: c.nodes[2].getValidator()}}, c.checker.evictions)
+	table, _ := c.checker.getRoster().Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: c.nodes[2].getValidator()}})
 	c.checker.acknowledgedHeight = c.genesis.Parameters.Depth
 	c.nodes[1].replaceKey()
 	require.False(t, c.lacksQuorumOfKeys(table))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/chain/archiveset"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/snow"
 )
@@ -48,8 +47,6 @@ type checker struct {
 	// accepted is the one chain, from height 1, and rosters the roster after each height, from 0.
 	accepted []*chain.Block
 	rosters  []*roster.Roster
-	// evictions has only the evicted names of that chain.
-	evictions *archiveset.Set
 	// acknowledgedHeight is the greatest height that any node has executed.
 	acknowledgedHeight uint64
 	// reference is at height len(accepted), and results has its result for each block of accepted.
@@ -64,7 +61,7 @@ type checker struct {
 
 func newChecker(c *Cluster) checker {
 	return checker{
-		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, evictions: new(archiveset.Set), reference: newReferenceLedger(c.genesis),
+		cluster: c, rosters: []*roster.Roster{c.genesisState.Roster}, reference: newReferenceLedger(c.genesis),
 		blocks: map[chain.Hash]*blockHistory{}, voters: map[voterKey]voterHistory{}, forgetful: map[chain.ValidatorID]bool{},
 		ownedChildren: map[chain.Hash]chain.Hash{},
 	}
@@ -168,8 +165,7 @@ func (k *checker) checkAcceptance(n *node, history *blockHistory) {
 }
 
 func (k *checker) extendChain(block *chain.Block) {
-	members, applied := k.getRoster().ApplyUnder(block.Format, chain.Rules2, block.Height, block.Changes, k.evictions)
-	k.evictions = k.evictions.RecordEvictions(block.Height, applied)
+	members, _ := k.getRoster().ApplyUnder(block.Format, chain.Rules2, block.Height, block.Changes)
 	k.accepted, k.rosters = append(k.accepted, block), append(k.rosters, members)
 	outcomes, err := k.reference.applyBlock(block)
 	if err != nil {
