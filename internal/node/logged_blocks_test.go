@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +11,11 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/clock/clocktest"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/storedstate"
 	"rowena.example/snownet/internal/storage/wal"
 )
 
@@ -58,4 +63,26 @@ func TestStartRestoresTheBlocksOfALogThatItQuarantines(t *testing.T) {
 	quarantined, err := filepath.Glob(filepath.Join(node.config.DataDirectory, "quarantine", "*.log"))
 	require.NoError(t, err)
 	require.NotEmpty(t, quarantined)
+}
+
+// The quarantined blocks may be of the abandoned branch because of which the operator has resynchronized the node.
+func TestStartAfterAResyncRestoresNoEarlierQuarantinedLog(t *testing.T) {
+	network := newTestNetworkWithInterval(t, 1, 1024)
+	node, keyPath := network.nodes[0], filepath.Join(network.nodes[0].config.DataDirectory, "log", wal.IdentityFileName)
+	network.startNodes(node)
+	height := stopWithoutHistory(t, node, 1)
+	require.NoError(t, os.WriteFile(keyPath, bytes.Repeat([]byte{1}, 64), 0o600))
+	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{RepairLog: true}, func(*store.Store) error { return nil }))
+	require.NoError(t, store.DeleteState(vfs.OS{}, node.config.DataDirectory))
+
+	require.NoError(t, store.Use(node.config.DataDirectory, store.Options{RepairLog: true}, func(opened *store.Store) error {
+		states := storedstate.Reader{Genesis: network.genesis, Accounts: network.accounts, Store: opened}
+		loader := &stateLoader{states: states, storage: opened, logger: slog.New(slog.DiscardHandler)}
+		loader.restoreLoggedBlocks(t.Context())
+		require.False(t, opened.History.HoldsHeight(height))
+
+		require.NoError(t, states.RestoreLoggedBlocks(t.Context(), interval.All))
+		require.True(t, opened.History.HoldsHeight(height), "the quarantine must keep the block for the operator's commands")
+		return nil
+	}))
 }

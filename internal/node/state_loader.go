@@ -72,7 +72,8 @@ func (l *stateLoader) loadState(ctx context.Context) (*execution.State, error) {
 }
 
 // restoreLoggedBlocks adds to the history the logged blocks that the engine will not replay: those between its
-// snapshots, or all of a log in quarantine that an empty one has replaced. They may be the last copies.
+// snapshots, or all of a log that this process has quarantined. They may be the last copies. A log that was in
+// quarantine before is not the node's chain: a resync may have emptied its successor because that branch is abandoned.
 func (l *stateLoader) restoreLoggedBlocks(ctx context.Context) {
 	heights, stored := interval.Range{First: 1, Last: interval.All.Last}, l.storage.History.ListRanges()
 	if len(stored) > 0 {
@@ -83,6 +84,8 @@ func (l *stateLoader) restoreLoggedBlocks(ctx context.Context) {
 			return
 		}
 		heights = interval.Range{First: max(heights.First, manifests[len(manifests)-1].Height+1), Last: manifests[0].Height}
+	} else if !l.storage.Log.ReplacesDamagedLog() {
+		return
 	}
 	if heights.First > heights.Last || len(interval.Subtract([]interval.Range{heights}, stored)) == 0 {
 		return

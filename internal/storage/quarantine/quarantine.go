@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"rowena.example/snownet/internal/platform/vfs"
@@ -19,6 +20,8 @@ type Directory struct {
 	directory string
 	report    func(*storage.DamageError)
 	mutex     sync.Mutex
+	// hasMovedLog says that MoveLog was called.
+	hasMovedLog atomic.Bool
 }
 
 // New returns the quarantine in directory. report, which may be nil, is called after each move.
@@ -90,5 +93,9 @@ func (q *Directory) MoveLog(directory string, damage *storage.DamageError) error
 			paths = append(paths, filepath.Join(directory, entry.Name))
 		}
 	}
+	q.hasMovedLog.Store(true)
 	return q.MoveFiles(damage, paths...)
 }
+
+// HasMovedLog reports whether q itself has moved a log, as opposed to finding those of earlier processes.
+func (q *Directory) HasMovedLog() bool { return q.hasMovedLog.Load() }

@@ -22,6 +22,9 @@ func (l *Log) ReplayQuarantined(visit func(chain.Record)) error {
 	return l.scanQuarantined(chain.DecodeRecord, visit)
 }
 
+// ReplacesDamagedLog reports whether this process has moved the log's predecessor to the quarantine.
+func (l *Log) ReplacesDamagedLog() bool { return l.options.Quarantine.HasMovedLog() }
+
 // ReadAcceptedBlocks returns each intact block that the log accepts, or a descendant of which it accepts, in any order.
 // If there is none, it returns those of the logs in quarantine, which may be of several branches.
 func (l *Log) ReadAcceptedBlocks() ([]*chain.Block, error) {
