@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 )
 
@@ -33,7 +34,7 @@ func newDownCommand(app *application) *cobra.Command {
 				switch {
 				case errors.Is(err, spec.ErrNoNetwork):
 					text = fmt.Sprintf("there is no network in %s\n", network.GetDirectory())
-				case errors.Is(err, cluster.ErrUnchecked):
+				case errors.Is(err, plan.ErrUnchecked):
 					return newUncheckedError("%w", err)
 				case err != nil:
 					return err
@@ -45,6 +46,6 @@ func newDownCommand(app *application) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also delete the chain and the network's other files")
-	command.Flags().BoolVar(&options.Force, "force", false, "with --delete, forget the nodes of hosts that do not answer")
+	command.Flags().BoolVar(&options.Force, "force", false, "with --delete, give up the hosts and validators that cannot be reached")
 	return command
 }

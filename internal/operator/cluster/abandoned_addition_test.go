@@ -19,7 +19,7 @@ func TestDrainRemovesTheNodesOfAKilledAdd(t *testing.T) {
 	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
 		first := current.Nodes[0]
 		for range 2 {
-			names = append(names, current.AppendNode(spec.NodeEntry{Node: inventory.Node{Site: first.Site, Host: first.Host}, FirstRelease: first.FirstRelease, Owner: exitedOwner}))
+			names = append(names, current.AppendNode(current.Settings.NextNodeIndex, spec.NodeEntry{Node: inventory.Node{Site: first.Site, Host: first.Host}, FirstRelease: first.FirstRelease, Owner: exitedOwner}))
 		}
 		return nil
 	}))

@@ -51,16 +51,16 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 		return nil, err
 	}
 	defer endCommand()
+	statuses, err := network.CollectStatuses(ctx, nil, observe.ProcessLimits)
+	if err != nil {
+		return nil, err
+	}
 	current, err := network.ReadState()
 	if err != nil {
 		return nil, err
 	}
 	if options.Site != "" && !slices.Contains(current.ListSites(), options.Site) {
 		return nil, plan.NewOptionError("there is no site %q: the network has %s", options.Site, inventory.FormatNames(current.ListSites()))
-	}
-	statuses, err := network.CollectStatuses(ctx, nil, observe.ProcessLimits)
-	if err != nil {
-		return nil, err
 	}
 	inputs, err := buildProvisioning(options, statuses)
 	if err != nil {
@@ -91,7 +91,7 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 		}
 	}
 	locations := listLocations(current, descriptions, failures, options.Release)
-	names, err := allocateNodes(ctx, network, options, current.Settings, statuses, locations, failures)
+	names, err := allocateNodes(ctx, network, options, current.Settings, statuses, locations, descriptions, failures)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,9 @@ func buildProvisioning(options AddOptions, statuses []inventory.NodeStatus) (inp
 
 // allocateNodes takes over orphaned nodes, gives names and locations to the rest, and returns all names.
 // surveyed has the settings that the hosts have stored.
-func allocateNodes(ctx context.Context, network *apply.Executor, options AddOptions, surveyed spec.Settings, statuses []inventory.NodeStatus, locations []location, failures map[string]error) (names []string, err error) {
+func allocateNodes(ctx context.Context, network *apply.Executor, options AddOptions, surveyed spec.Settings, statuses []inventory.NodeStatus, locations []location,
+	descriptions map[string]host.Description, failures map[string]error,
+) (names []string, err error) {
 	genesis, err := network.GetGenesis()
 	if err != nil {
 		return nil, err
@@ -187,7 +189,10 @@ func allocateNodes(ctx context.Context, network *apply.Executor, options AddOpti
 		}
 		return plan.IsUncontrolled(status)
 	})))
-	err = network.UpdateState(ctx, func(current *spec.State) error {
+	// The names on hosts are claimed once all checks have passed, so that a refusal uses none up.
+	var firstIndex, claimedCount, addedCount int
+	allocate := func(current *spec.State) error {
+		names = nil
 		for index := range current.Nodes {
 			entry := &current.Nodes[index]
 			isMatch := (entry.State == inventory.Creating || entry.State == inventory.Active) && entry.Archive == options.Archive &&
@@ -201,20 +206,41 @@ func allocateNodes(ctx context.Context, network *apply.Executor, options AddOpti
 		}
 		current.Settings.MergeChanges(surveyed)
 		placer := newPlacer(excludeRetiringHosts(current, locations), current.Nodes)
-		addedCount := options.Count - len(names)
-		for len(names) < options.Count {
+		addedCount = options.Count - len(names)
+		isClaimed := claimedCount >= addedCount && !slices.ContainsFunc(current.Nodes, func(entry spec.NodeEntry) bool {
+			index := inventory.ParseNodeIndex(entry.Name)
+			return firstIndex <= index && index < firstIndex+addedCount
+		})
+		if !isClaimed {
+			firstIndex = current.Settings.NextNodeIndex
+		}
+		for offset := range addedCount {
 			chosen, found := placer.placeNode(options.Site)
 			if !found {
 				return newPlacementError(options.Site, failures)
 			}
-			names = append(names, current.AppendNode(spec.NodeEntry{
+			names = append(names, current.AppendNode(firstIndex+offset, spec.NodeEntry{
 				Node: inventory.Node{Site: chosen.site, Host: chosen.host, Archive: options.Archive}, FirstRelease: options.Release, Owner: owner,
 			}))
 		}
-		return checkMemory(current, locations, genesis.AccountCount, addedCount)
-	})
-	return names, err
+		spec.SortEntries(current.Nodes)
+		if err := checkMemory(current, locations, genesis.AccountCount, addedCount); err != nil || isClaimed || len(current.Hosts) == 0 {
+			return err
+		}
+		return errNamesUnclaimed
+	}
+	for {
+		if err := network.UpdateState(ctx, allocate); !errors.Is(err, errNamesUnclaimed) {
+			return names, err
+		}
+		if firstIndex, err = network.ClaimNames(ctx, descriptions, firstIndex, addedCount); err != nil {
+			return nil, err
+		}
+		claimedCount = addedCount
+	}
 }
+
+var errNamesUnclaimed = errors.New("the names are not claimed on the hosts")
 
 // checkGrowth refuses addedCount more nodes if the genesis parameters are unsafe at the resulting size.
 func checkGrowth(s *spec.State, genesis *chain.Genesis, addedCount int) error {

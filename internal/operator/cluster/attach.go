@@ -72,6 +72,9 @@ func Attach(ctx context.Context, network *apply.Executor, path string, hostAddre
 func keepConcurrentChanges(s *spec.State, existing, latest *spec.State, isOwned func(spec.NodeEntry) bool) {
 	s.Settings.MergeChanges(latest.Settings)
 	s.Announcements = latest.Announcements
+	if latest.GenesisHash == s.GenesisHash {
+		s.Registry = latest.Registry
+	}
 	for _, entry := range latest.Nodes {
 		isListed := slices.ContainsFunc(s.Hosts, func(record inventory.HostRecord) bool { return record.Address == entry.Host })
 		if isListed && (isOwned(entry) || len(existing.FindEntries([]string{entry.Name})) == 0) {
@@ -127,6 +130,7 @@ func collectState(ctx context.Context, network *apply.Executor, addresses []stri
 
 	current := existing.Clone()
 	current.Version, current.GenesisHash, current.Hosts = spec.StateVersion, group.GenesisHash, nil
+	current.Registry = inventory.Registry{}
 	current.Releases = nil // Another operator may have given a name to another binary.
 	current.Nodes = collections.Filter(existing.Nodes, func(entry spec.NodeEntry) bool { return failures[entry.Host] != nil })
 	chosenReports := map[string]host.NodeStatus{}

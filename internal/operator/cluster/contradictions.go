@@ -62,8 +62,13 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 	require(len(options.HistoryStores.URLs) == 0 || reflect.DeepEqual(options.HistoryStores, existing.HistoryStores), "history stores", options.HistoryStores, existing.HistoryStores)
 	intervalMs := convertToMs(options.ReceiveInterval)
 	require(intervalMs == 0 || intervalMs == existing.ReceiveIntervalMs, "receive interval (ms)", intervalMs, existing.ReceiveIntervalMs)
-	omitted := collections.Filter(network.GroupAllHosts(current).Addresses, func(address string) bool { return !slices.Contains(options.HostAddresses, address) })
-	if len(options.HostAddresses) > 0 && len(current.Hosts) > 0 && len(omitted) > 0 {
+	var omitted []string
+	for _, record := range current.Hosts {
+		if !record.IsFromRegistry && !slices.Contains(options.HostAddresses, record.Address) {
+			omitted = append(omitted, record.Address)
+		}
+	}
+	if len(options.HostAddresses) > 0 && len(omitted) > 0 {
 		return plan.NewOptionError("the hosts file lacks host %s of the network: list it again, or run 'snownet host remove' on it", inventory.FormatNames(omitted))
 	}
 	require(len(options.HostAddresses) == 0 || len(current.Hosts) > 0, "hosts", "on other machines", "only this one")

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -65,6 +66,11 @@ func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 			return createNetwork(ctx, network, options, registerCommand)
 		} else if err != nil {
 			return err
+		}
+		if len(options.HostAddresses) > 0 { // They are compared with the hosts that other operators have added and removed.
+			if _, err := network.QueryNodes(ctx, nil, observe.ProcessLimits); err != nil {
+				return err
+			}
 		}
 		current, err := network.ReadState()
 		if err != nil {
@@ -203,7 +209,7 @@ func placeGenesisNodes(s *spec.State, locations []location, options UpOptions) e
 	placer := newPlacer(locations, nil)
 	for range cmp.Or(options.NodeCount, DefaultNodeCount) {
 		chosen, _ := placer.placeNode("")
-		s.AppendNode(spec.NodeEntry{
+		s.AppendNode(s.Settings.NextNodeIndex, spec.NodeEntry{
 			Node:      inventory.Node{Site: chosen.site, Host: chosen.host},
 			GenesisID: wal.NewValidatorID(), FirstRelease: s.Settings.FirstRelease,
 		})

@@ -20,15 +20,14 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// ErrUnchecked is the cause of the error for a Down that has stopped every node that it knows of, but may have missed others.
-var ErrUnchecked = errors.New("the listed nodes are stopped, but others may still run")
-
 // DownOptions modify Down.
 type DownOptions struct {
 	// Delete also deletes the network's files, here and on its hosts.
 	Delete bool
-	// Force deletes the files here even if a host does not answer, whose nodes may then keep running.
+	// Force deletes the files even if hosts or validators cannot be reached, which may then keep running.
 	Force bool
+	// IsForRecovery skips checkUpgradeMayBegin, since a recovery has its own guard, and knows the destroyed hosts.
+	IsForRecovery bool
 }
 
 // cancellationTimeout is how long Down waits for canceled commands that are not calling a host. Those
@@ -36,7 +35,7 @@ type DownOptions struct {
 const cancellationTimeout = 5 * time.Second
 
 // Down cancels every other command, stops every node and ends all partitions. It returns the nodes
-// that were running, and an error that names each host which may still run some.
+// that were running, and an error that names each host which may still run some. It deletes nothing after such an error.
 func Down(ctx context.Context, network *apply.Executor, options DownOptions) ([]string, error) {
 	if err := restoreLostState(ctx, network); err != nil {
 		return nil, err
@@ -61,12 +60,12 @@ func Down(ctx context.Context, network *apply.Executor, options DownOptions) ([]
 		return nil, err
 	}
 	limits := observe.StatusLimits{HostTimeout: observe.ProcessLimits.HostTimeout, DiscoveryTimeout: observe.ReportLimits.DiscoveryTimeout, RecordsStop: true}
-	observed, err := network.QueryNodes(ctx, nil, limits)
+	observed, err := network.QueryWholeNetwork(ctx, limits)
 	if observed.HasMovedHosts {
 		if err := runCreationLocked(ctx, network, func() error { return moveHosts(ctx, network, nil) }); err != nil {
 			network.ReportProgress("record the hosts' new addresses: %v", err)
 		}
-		observed, err = network.QueryNodes(ctx, nil, limits)
+		observed, err = network.QueryWholeNetwork(ctx, limits)
 	}
 	if err != nil {
 		return nil, err
@@ -77,48 +76,55 @@ func Down(ctx context.Context, network *apply.Executor, options DownOptions) ([]
 		network.ReportProgress("record which copies of the nodes serve: %v", err)
 	}
 	if len(moved) > 0 {
-		if observed, err = network.QueryNodes(ctx, nil, limits); err != nil {
+		if observed, err = network.QueryWholeNetwork(ctx, limits); err != nil {
 			return nil, err
 		}
 	}
 	statuses := observed.Nodes
 	running := inventory.ListNames(collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.PID != 0 }))
+	missedErr := plan.CheckShutdownIsComplete(observed.Inventory)
 	if options.Delete {
-		return running, deleteNetwork(ctx, network, options.Force)
+		if missedErr = plan.CheckNetworkIsDeletable(observed.Inventory); missedErr == nil || options.Force {
+			if missedErr != nil {
+				network.ReportProgress("--force ignores this: %v", missedErr)
+			}
+			reportUnmanagedNodes(network, observed.Inventory)
+			return running, deleteNetwork(ctx, network, options.Force)
+		}
 	}
-	present := collections.Filter(statuses, inventory.NodeStatus.IsPresent)
-	steps := plan.DecideShutdown(statuses)
+	var archiveErr error
+	if isRunningArchive := func(status inventory.NodeStatus) bool { return status.Archive && status.PID != 0 }; !options.IsForRecovery && slices.ContainsFunc(statuses, isRunningArchive) {
+		if err := checkUpgradeMayBegin(ctx, network, observed.Inventory); err != nil {
+			statuses, archiveErr = slices.DeleteFunc(slices.Clone(statuses), isRunningArchive), fmt.Errorf("stop the archive nodes: %w", err)
+		}
+	}
+	err = cmp.Or(errors.Join(stopNodes(ctx, network, statuses, observed.UnlistedCopies), archiveErr), missedErr)
+	if options.Delete {
+		return running, fmt.Errorf("%w\nNothing was deleted. --force gives up what cannot be reached", err)
+	} else if err == nil {
+		reportUnmanagedNodes(network, observed.Inventory)
+	}
+	return running, err
+}
+
+// stopNodes applies plan.DecideShutdown, and stops copies.
+func stopNodes(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus, copies []observe.NodeCopy) error {
+	steps := plan.DecideShutdown(collections.Filter(statuses, func(status inventory.NodeStatus) bool { return !status.Unmanaged }))
 	var heights map[string]uint64
-	if slices.ContainsFunc(present, func(status inventory.NodeStatus) bool { return len(status.Cuts) > 0 }) {
+	if slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool { return status.IsPresent() && len(status.Cuts) > 0 }) {
 		probed, _ := network.CollectStatuses(ctx, nil, observe.ReportLimits) // After an error, an audit lacks this evidence of a stall.
 		heights = apply.ListAcceptedHeights(probed)
 	}
 	_, stopErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: steps.ListNames(host.Stop)})
-	stopErr = errors.Join(stopErr, stopCopies(ctx, network, observed.UnlistedCopies))
+	stopErr = errors.Join(stopErr, stopCopies(ctx, network, copies))
 	_, healErr := network.CallHostsWithHeights(ctx, host.ActionRequest{Action: host.Heal, Names: steps.ListNames(host.Heal)}, heights)
-	return running, cmp.Or(errors.Join(stopErr, healErr), checkNoNodeIsMissed(network, observed.Inventory))
+	return errors.Join(stopErr, healErr)
 }
 
-// checkNoNodeIsMissed fails with ErrUnchecked if validators that an agent started may run where Down
-// could not stop them. It only reports those that were started by hand, which are their owner's to stop.
-func checkNoNodeIsMissed(network *apply.Executor, current inventory.Inventory) error {
-	if hosts := current.ListUnknownHosts(); len(hosts) > 0 {
-		return fmt.Errorf("%w: host %s does not answer. Start its agent and run 'snownet down' again, or forget it with 'snownet host remove'",
-			ErrUnchecked, inventory.FormatNames(hosts))
+func reportUnmanagedNodes(network *apply.Executor, whole inventory.Inventory) {
+	if names := inventory.ListNames(whole.Filter(func(status inventory.NodeStatus) bool { return status.Unmanaged && status.Detail != nil })); len(names) > 0 {
+		network.ReportProgress("validators that were started by hand keep running: %s", inventory.FormatNames(names))
 	}
-	unmanaged := current.Filter(func(status inventory.NodeStatus) bool { return status.Unmanaged && status.Detail != nil })
-	// Only a host gives a node both a release and such a name.
-	launched := collections.Filter(unmanaged, func(status inventory.NodeStatus) bool {
-		_, isLauncherName := inventory.ParseLauncherName(status.Name)
-		return isLauncherName && status.Release != ""
-	})
-	if len(launched) > 0 {
-		return fmt.Errorf("%w: no listed host controls %s. Add their hosts with 'snownet up --hosts', and run 'snownet down' again",
-			ErrUnchecked, inventory.FormatNames(inventory.ListNames(launched)))
-	} else if len(unmanaged) > 0 {
-		network.ReportProgress("validators that were started by hand keep running: %s", inventory.FormatNames(inventory.ListNames(unmanaged)))
-	}
-	return nil
 }
 
 func waitForCanceledCommands(ctx context.Context, network *apply.Executor) error {
@@ -152,11 +158,10 @@ func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) err
 		})
 		network.ReportHostFailures(failures)
 		for _, entry := range current.Nodes {
-			if err := failures[entry.Host]; err != nil && entry.State != inventory.Drained && (!force || entry.Host == inventory.LocalHost) {
-				if entry.Host == inventory.LocalHost { // force does not apply to it.
-					return fmt.Errorf("host %s may still run %s, so the network is kept: %w", entry.Host, entry.Name, err)
-				}
-				return fmt.Errorf("host %s may still run %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
+			if err := failures[entry.Host]; err != nil && entry.Host == inventory.LocalHost && entry.State != inventory.Drained { // force does not apply to it.
+				return fmt.Errorf("host %s may still run %s, so the network is kept: %w", entry.Host, entry.Name, err)
+			} else if err != nil && !force && (entry.State != inventory.Drained || !errors.Is(err, host.ErrOtherNetwork)) {
+				return fmt.Errorf("host %s may still hold %s, so the network is kept: run the command again, or pass --force", entry.Host, entry.Name)
 			}
 		}
 		names := []string{spec.AccountSeedFileName, spec.OperatorFileName}

@@ -85,10 +85,14 @@ func deleteAbandonedAdditions(ctx context.Context, network *apply.Executor, name
 }
 
 func forgetNodes(ctx context.Context, network *apply.Executor, names []string) error {
-	return network.UpdateState(ctx, func(current *spec.State) error {
-		current.Nodes = collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return !slices.Contains(names, entry.Name) })
+	err := network.UpdateState(ctx, func(current *spec.State) error {
+		current.DeleteNodes(names)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return network.PublishDepartures(ctx)
 }
 
 func reserveLeavers(ctx context.Context, network *apply.Executor, names []string) error {
@@ -132,7 +136,14 @@ func drainReservedNodes(ctx context.Context, network *apply.Executor, names []st
 	retireUnwritableLeavers(ctx, network, leavers)
 	// An archive node that left by itself has also left the archive set.
 	archiveNames := inventory.ListNames(collections.Filter(allLeavers, func(status inventory.NodeStatus) bool { return status.Archive }))
-	err = network.UpdateNodes(ctx, names, func(entry *spec.NodeEntry) { entry.State, entry.Owner = inventory.Drained, process.Identity{} })
+	err = network.UpdateState(ctx, func(current *spec.State) error {
+		for _, entry := range current.FindEntries(names) {
+			entry.State, entry.Owner = inventory.Drained, process.Identity{}
+		}
+		current.Registry.Drained = current.Registry.Drained.Add(names...)
+		return nil
+	})
+	err = errors.Join(err, network.PublishDepartures(ctx))
 	return errors.Join(err, network.RecordEvent(events.Event{Action: events.Leave, Nodes: names}), RemoveArchives(ctx, network, archiveNames))
 }
 

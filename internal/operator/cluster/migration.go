@@ -20,6 +20,18 @@ import (
 // migrationTimeout bounds the migration of one host's nodes, which may execute the whole chain.
 const migrationTimeout = time.Hour
 
+// checkUpgradeMayBegin applies plan.CheckEarlierReleaseCannotContinue to a network that is not upgraded yet.
+func checkUpgradeMayBegin(ctx context.Context, network *apply.Executor, whole inventory.Inventory) error {
+	current, err := network.ReadState()
+	if err != nil || current.Version == spec.StateVersion {
+		return err
+	}
+	// A node behind an agent of the earlier release still reports the size of its roster.
+	whole.Nodes = slices.Clone(whole.Nodes)
+	inventory.ProbeNodes(ctx, network.GetConnector(), whole.Nodes, current.GenesisHash, func(status inventory.NodeStatus) bool { return status.HostUnreachable })
+	return plan.CheckEarlierReleaseCannotContinue(whole)
+}
+
 // MigrateNodes lets release migrate the stopped nodes that need it, drained ones included. It changes nothing unless release
 // has the rule versions of every readable disk. Any other failure of a node is only reported, and its next start tries again.
 func MigrateNodes(ctx context.Context, network *apply.Executor, release string) error {

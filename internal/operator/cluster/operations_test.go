@@ -81,7 +81,7 @@ func TestAddTakesOverOrphansAndReusesNoName(t *testing.T) {
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
 		exited := process.Identity{PID: os.Getpid(), StartTime: "an earlier start time"}
-		current.AppendNode(spec.NodeEntry{Node: inventory.Node{Site: "site0", Host: inventory.LocalHost}, FirstRelease: host.DefaultRelease, Owner: exited})
+		current.AppendNode(current.Settings.NextNodeIndex, spec.NodeEntry{Node: inventory.Node{Site: "site0", Host: inventory.LocalHost}, FirstRelease: host.DefaultRelease, Owner: exited})
 		return nil
 	}))
 	names, err := Add(t.Context(), network, AddOptions{Count: 2})

@@ -30,11 +30,32 @@ func addHosts(ctx context.Context, network *apply.Executor, addresses []string) 
 	}
 	surveyed.AppendHosts(addresses)
 	surveyHosts(ctx, network, surveyed, surveyed.Settings.FirstRelease)
-	err = network.UpdateState(ctx, func(current *spec.State) error {
-		current.Hosts = surveyed.Hosts
+	return updateHosts(ctx, network, func(current *spec.State) error {
+		records := slices.Clone(current.Hosts)
+		for _, record := range surveyed.Hosts {
+			if index := slices.IndexFunc(records, func(other inventory.HostRecord) bool { return other.Address == record.Address }); index >= 0 {
+				records[index] = record
+			} else if slices.Contains(addresses, record.Address) {
+				records = append(records, record)
+			}
+		}
+		current.SetHosts(records)
 		return nil
 	})
-	return errors.Join(err, network.WriteOperatorFile(collections.Map(surveyed.Hosts, func(record inventory.HostRecord) string { return record.Address })))
+}
+
+// updateHosts is UpdateState for a change of the hosts, which the operator file lists too.
+func updateHosts(ctx context.Context, network *apply.Executor, change func(*spec.State) error) error {
+	var addresses []string
+	err := network.UpdateState(ctx, func(current *spec.State) error {
+		err := change(current)
+		addresses = network.GroupAllHosts(current).Addresses
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return network.WriteOperatorFile(addresses)
 }
 
 // moveHosts records the new address of each known host that answers at another host's or at one of
@@ -60,6 +81,7 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 		return nil
 	}
 	err = network.UpdateState(ctx, func(latest *spec.State) error {
+		previous := slices.Clone(latest.Hosts)
 		applyMoves(latest, moves)
 		for index, record := range latest.Hosts {
 			if record.ID != "" && hasNewID(record) {
@@ -68,6 +90,7 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 			}
 			latest.Hosts[index].ID = cmp.Or(answers[record.Address].ID, record.ID)
 		}
+		latest.Registry = latest.Registry.RegisterHosts(previous, latest.Hosts)
 		return nil
 	})
 	if err != nil {

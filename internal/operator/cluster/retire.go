@@ -80,7 +80,7 @@ func RemoveHosts(ctx context.Context, network *apply.Executor, references []stri
 	if err := forgetHosts(ctx, network, addresses); err != nil {
 		return removed, err
 	}
-	return removed, RemoveArchives(ctx, network, archiveNames)
+	return removed, cmp.Or(publishRegistry(ctx, network), RemoveArchives(ctx, network, archiveNames))
 }
 
 // forgetHostAliases forgets those of addresses that lead to the same agent as a host that stays, which
@@ -200,19 +200,24 @@ func uninstallHosts(ctx context.Context, network *apply.Executor, group observe.
 
 // forgetHosts removes the hosts at addresses, and their nodes, from the state.
 func forgetHosts(ctx context.Context, network *apply.Executor, addresses []string) error {
-	var remaining []string
-	err := network.UpdateState(ctx, func(current *spec.State) error {
-		current.Nodes = collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return !slices.Contains(addresses, entry.Host) })
-		current.Hosts = collections.Filter(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
-		if remaining = collections.Map(current.Hosts, func(record inventory.HostRecord) string { return record.Address }); len(remaining) == 0 {
+	return updateHosts(ctx, network, func(current *spec.State) error {
+		remaining := collections.Filter(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
+		if len(remaining) == 0 {
 			return errors.New("another command has removed all other hosts, and a network needs one")
 		}
+		removed := collections.Filter(current.Nodes, func(entry spec.NodeEntry) bool { return slices.Contains(addresses, entry.Host) })
+		current.DeleteNodes(collections.Map(removed, func(entry spec.NodeEntry) string { return entry.Name }))
+		current.SetHosts(remaining)
 		return nil
 	})
+}
+
+func publishRegistry(ctx context.Context, network *apply.Executor) error {
+	observed, err := network.QueryNodes(ctx, nil, observe.ProcessLimits)
 	if err != nil {
 		return err
 	}
-	return network.WriteOperatorFile(remaining)
+	return network.PublishRegistry(ctx, observed)
 }
 
 // excludeRetiringHosts returns the locations that may take a new node.

@@ -62,12 +62,18 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	if err != nil {
 		return nil, err
 	}
-	if err := bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease); err != nil {
+	if err := cmp.Or(network.PublishRegistry(ctx, observed), bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease)); err != nil {
 		return nil, err
 	}
 	statuses := observed.Nodes
 	if options.ToRelease != "" {
 		wasUpgraded := network.CheckUpgraded() == nil
+		if !wasUpgraded {
+			whole, err := network.QueryWholeNetwork(ctx, observe.DecisionLimits)
+			if err = cmp.Or(err, checkUpgradeMayBegin(ctx, network, whole.Inventory)); err != nil {
+				return nil, fmt.Errorf("%w\nNo data was migrated", err)
+			}
+		}
 		if statuses, err = stopOtherReleases(ctx, network, options.ToRelease, statuses); err != nil {
 			return nil, err
 		}

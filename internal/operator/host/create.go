@@ -31,7 +31,7 @@ func (l *Local) CreateNodes(ctx context.Context, request CreateRequest) ([]NodeI
 	err := l.runHostLocked(ctx, func() error {
 		genesisHash, err := l.GetGenesisHash()
 		if err != nil || genesisHash.IsZero() {
-			return cmp.Or(err, errors.New("the host holds no network"))
+			return cmp.Or(err, errNoNetwork)
 		}
 		if err := l.writeSettings(request.Settings); err != nil {
 			return err

@@ -6,6 +6,7 @@
 //
 //	credential-update.pem    an agent's credential after a rotation or a revocation
 //	genesis/                 genesis.json and accounts.bin, shared by the nodes
+//	genesis/registry.json    the network's hosts and departed nodes; claimed-names.json has the names in use
 //	host-id.json             an agent's Description.ID
 //	settings.json            the launcher's settings, stored for a later attach
 //	releases/NAME            one binary for each release; .NAME.json has its version
@@ -88,6 +89,8 @@ type Description struct {
 	MemoryBytes uint64 `json:"memory_bytes,omitempty"`
 	// UnmigratedNodes need MigrateTask.
 	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
+	// KeepsRegistry is false for an agent of release 4.
+	KeepsRegistry bool `json:"keeps_registry,omitempty"`
 	// Settings is the last Installation.Settings or CreateRequest.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }
@@ -241,8 +244,9 @@ type NodeStatus struct {
 	DeletionAnnounced bool `json:"deletion_announced,omitempty"`
 	// AnnouncedNames lists the DeletionAnnouncement.UncontrolledNames that are announced on the node's host.
 	AnnouncedNames []string `json:"announced_names,omitempty"`
-	// LastStop is the same for all nodes of the host.
-	LastStop NetworkStop `json:"last_stop,omitzero"`
+	// LastStop and RegistryDigest are the same for all nodes of the host.
+	LastStop       NetworkStop `json:"last_stop,omitzero"`
+	RegistryDigest string      `json:"registry_digest,omitempty"`
 	// LinkFaults describes each link fault.
 	LinkFaults []string            `json:"link_faults,omitempty"`
 	StopCause  inventory.StopCause `json:"stop_cause,omitempty"`

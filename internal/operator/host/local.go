@@ -40,7 +40,7 @@ const (
 	// These match what snownet writes to its subdirectories. All other files there are the user's.
 	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName
 	snapshotEntryPattern = `[0-9a-f]{64}`
-	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
+	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays|registry|claimed-names)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
 
 	loopbackHost = "127.0.0.1"
 )
@@ -166,7 +166,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	return Description{
 		ID: hostID, AgentVersion: GetProgramVersion().Version, Platform: GetProgramVersion().Platform, ReleaseKey: l.options.ReleaseKey,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
-		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(),
+		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(), KeepsRegistry: true,
 		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil
 }
@@ -181,7 +181,13 @@ func (l *Local) Install(ctx context.Context, installation Installation) error {
 		if err := l.CheckNetwork(genesis.Hash); err != nil {
 			return err
 		}
-		if err := statefile.Write(l.Environment.Files, l.getPath(GenesisDirectoryName, chain.GenesisFileName), genesis.Bytes()); err != nil {
+		genesisPath := l.getPath(GenesisDirectoryName, chain.GenesisFileName)
+		if !statefile.Exists(genesisPath) { // An interrupted deletion may have left another network's.
+			if err := l.deleteRegistry(); err != nil {
+				return err
+			}
+		}
+		if err := statefile.Write(l.Environment.Files, genesisPath, genesis.Bytes()); err != nil {
 			return err
 		}
 		return l.writeSettings(installation.Settings)
@@ -209,7 +215,7 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	err = errors.Join(
 		statefile.RemoveMatching(l.Environment.Files, l.getPath(nodesDirectoryName), nodeEntryPattern),
 		statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
-		statefile.RemoveTree(l.Environment.Files, l.getPath(settingsFileName)))
+		statefile.RemoveTree(l.Environment.Files, l.getPath(settingsFileName)), l.deleteRegistry())
 	// An operator who shares the root directory still needs the genesis.
 	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {
 		err = l.RemoveGenesis()

@@ -61,9 +61,9 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 	}
 	workers.Wait()
 	// It is read last, so that a report of a stopped node also shows the stop.
-	lastStop := l.readLastStop()
+	lastStop, registryDigest := l.readLastStop(), ComputeRegistryDigest(l.readEncodedRegistry())
 	for index := range statuses {
-		statuses[index].LastStop = lastStop
+		statuses[index].LastStop, statuses[index].RegistryDigest = lastStop, registryDigest
 	}
 	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.Name == "" }), nil
 }

@@ -26,6 +26,8 @@ type HostRecord struct {
 	LoadOnly bool `json:"load_only,omitempty"`
 	// Retiring hosts are being removed, and take no new node.
 	Retiring bool `json:"retiring,omitempty"`
+	// IsFromRegistry means that another directory has added the host, so that this one's hosts file may lack it.
+	IsFromRegistry bool `json:"from_registry,omitempty"`
 }
 
 // NodeState is a node's stage in its life. Whether its process runs is in NodeStatus.

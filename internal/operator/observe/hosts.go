@@ -92,10 +92,16 @@ func (g HostGroup) IgnoreHostIDs() HostGroup {
 	return g
 }
 
+// HasTimedOut reports whether the last call to the host at address has timed out.
+func (o *Observer) HasTimedOut(address string) bool {
+	_, hasTimedOut := o.timedOutHosts.Load(address)
+	return hasTimedOut
+}
+
 // extendTimeout returns the timeout of one call to address. A host whose previous call timed out
 // gets no extension, so that a command which polls waits long for a dead host only once.
 func (g HostGroup) extendTimeout(address string, timeout time.Duration) time.Duration {
-	if _, hasTimedOut := g.Network.timedOutHosts.Load(address); hasTimedOut {
+	if g.Network.HasTimedOut(address) {
 		return timeout
 	}
 	return timeout + g.ExtraTimeout
@@ -184,6 +190,9 @@ type HostSummary struct {
 
 // SummarizeHosts describes every host that runs an agent. A one-machine network has none.
 func (o *Observer) SummarizeHosts(ctx context.Context) ([]HostSummary, error) {
+	if _, err := o.QueryNodes(ctx, nil, StatusLimits{HostTimeout: ReportLimits.HostTimeout}); err != nil { // This follows the registry.
+		return nil, err
+	}
 	current, err := o.ReadState()
 	if err != nil {
 		return nil, err

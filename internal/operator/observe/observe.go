@@ -44,13 +44,13 @@ func markKnownArchives(statuses []inventory.NodeStatus) {
 	}
 }
 
-// addMembers appends those of found that no host has reported. nextNodeIndex is that of network.json.
-func (o *Observation) addMembers(found []inventory.NodeStatus, nextNodeIndex int) {
+// addMembers appends those of found that no host has reported.
+func (o *Observation) addMembers(found []inventory.NodeStatus, current *spec.State) {
 	isReported, hasUnknownHosts := collections.BuildSet(inventory.ListNames(o.Nodes)), len(o.ListUnknownHosts()) > 0
 	for _, status := range found {
 		// The roster may lag behind the removal of a node that this directory has named.
 		index, isLauncherName := inventory.ParseLauncherName(status.Name)
-		isRemoved := status.Detail == nil && isLauncherName && index < nextNodeIndex && !hasUnknownHosts
+		isRemoved := status.Detail == nil && (current.Registry.Deleted.Contains(status.Name) || isLauncherName && index < current.Settings.NextNodeIndex && !hasUnknownHosts)
 		if !isReported[status.Name] && !isRemoved {
 			o.Nodes = append(o.Nodes, status)
 		}
@@ -95,6 +95,8 @@ type Observation struct {
 	UnlistedCopies []NodeCopy
 	// HasMovedHosts means that a host has answered at the recorded address of another.
 	HasMovedHosts bool
+	// RegistryDigests has the result of getRegistryDigest for each host that has answered, except the agents of release 4.
+	RegistryDigests map[string]string
 }
 
 // CollectStatuses returns the statuses of the named nodes that exist, or of all if names is empty.
@@ -143,7 +145,7 @@ func (o *Observer) GetTheta() (float64, error) {
 }
 
 // QueryNodes returns an observation without its Theta and reservations. If names is empty or has a name
-// that network.json does not list, it asks every host for all its nodes, and a node for the roster.
+// that network.json does not list, it follows the hosts' registry, asks every host for all its nodes, and a node for the roster.
 func (o *Observer) QueryNodes(ctx context.Context, names []string, limits StatusLimits) (observed Observation, err error) {
 	current, err := o.ReadState()
 	if err != nil {
@@ -173,6 +175,15 @@ func (o *Observer) QueryNodes(ctx context.Context, names []string, limits Status
 	} else if err := spec.GetStopWatch(ctx).CheckReports(requestedAt, reports); err != nil {
 		return observed, cmp.Or(o.CheckNotCanceled(ctx), err)
 	}
+	if namesByHost == nil && o.followRegistry(ctx, current, reports, failures, limits.HostTimeout) {
+		return o.QueryNodes(ctx, names, limits)
+	}
+	observed.RegistryDigests = map[string]string{}
+	for address, hostReports := range reports {
+		if digest := getRegistryDigest(hostReports); digest != "" || len(hostReports) == 0 {
+			observed.RegistryDigests[address] = digest
+		}
+	}
 	unlisted := findUnlistedNodes(current, reports, found)
 	if err := o.adoptNodes(ctx, unlisted); err != nil {
 		o.ReportProgress("record the nodes that another operator has added: %v", err)
@@ -192,7 +203,7 @@ func (o *Observer) QueryNodes(ctx context.Context, names []string, limits Status
 	if err := o.recordAddresses(ctx, entries, observed.Nodes); err != nil {
 		o.ReportProgress("record the nodes' new addresses and roles: %v", err)
 	}
-	observed.addMembers(found, current.Settings.NextNodeIndex)
+	observed.addMembers(found, current)
 	if isMember != nil {
 		o.RecordUnmanagedNodes(ctx, current, observed.Nodes, isMember)
 	}
@@ -207,9 +218,9 @@ func (o *Observer) groupValidatorHosts(current *spec.State, limits StatusLimits)
 	group, namesByHost := o.GroupByHost(current, current.ListNodes())
 	skipped = map[string]error{}
 	for _, record := range current.Hosts {
-		switch _, hasTimedOut := o.timedOutHosts.Load(record.Address); {
+		switch {
 		case record.LoadOnly || len(namesByHost[record.Address]) > 0:
-		case hasTimedOut && limits.skipsDeadEmptyHosts:
+		case o.HasTimedOut(record.Address) && limits.skipsDeadEmptyHosts:
 			skipped[record.Address] = errors.New("its last call timed out")
 		default:
 			group.Addresses = append(group.Addresses, record.Address)
@@ -275,10 +286,7 @@ func (o *Observer) queryHosts(ctx context.Context, group HostGroup, namesByHost 
 	defer timer.Stop()
 	cutoff := &answerCutoff{
 		limits: limits, setDeadline: func(deadline time.Duration) { timer.Reset(deadline - time.Since(startedAt)) }, connected: map[string]bool{},
-		awaited: collections.BuildSet(collections.Filter(group.Addresses, func(address string) bool {
-			_, hasTimedOut := o.timedOutHosts.Load(address)
-			return !hasTimedOut
-		})),
+		awaited: collections.BuildSet(collections.Filter(group.Addresses, func(address string) bool { return !o.HasTimedOut(address) })),
 	}
 	reports, failures := CallHosts(callCtx, group, limits.HostTimeout, func(ctx context.Context, address string, target host.Host) ([]host.NodeStatus, error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cutoff.recordConnection(address) }})

@@ -25,6 +25,8 @@ type Observer struct {
 	// timedOutHosts holds the address of each host whose last call timed out.
 	timedOutHosts sync.Map
 	lastGenesis   atomic.Pointer[chain.Genesis]
+	// registriesByDigest has the hosts' registries that the last observation has read.
+	registriesByDigest atomic.Pointer[map[string]inventory.Registry]
 	// disputedHeights holds each height for which recordDisagreement has written an event.
 	disputedHeights sync.Map
 }

@@ -135,7 +135,7 @@ func Recover(ctx context.Context, network *apply.Executor, options Options) (*Re
 	}))
 
 	network.ReportProgress("stopping all nodes")
-	if _, err := cluster.Down(ctx, network, cluster.DownOptions{}); err != nil {
+	if _, err := cluster.Down(ctx, network, cluster.DownOptions{IsForRecovery: true}); err != nil {
 		network.ReportProgress("%v", err) // The guard decides whether the nodes that were not stopped matter.
 	}
 	if err := cluster.MigrateNodes(ctx, network, r.release.Name); err != nil {

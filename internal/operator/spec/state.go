@@ -151,6 +151,8 @@ type State struct {
 	Announcements []AnnouncementEntry `json:"announcements,omitempty"`
 	// ReplacedHostIDs are those of the machines whose address and nodes another one has taken.
 	ReplacedHostIDs []string `json:"replaced_host_ids,omitempty"`
+	// Registry is this directory's copy. Every observation of the whole network applies it to Hosts and Nodes.
+	Registry inventory.Registry `json:"registry,omitzero"`
 	// Hosts is empty for a one-machine network.
 	Hosts []inventory.HostRecord `json:"hosts,omitempty"`
 	// Nodes is in order of creation.
@@ -244,10 +246,10 @@ func (s *State) ListNodes() []inventory.Node {
 	return collections.Map(s.Nodes, func(entry NodeEntry) inventory.Node { return entry.Node })
 }
 
-// AppendNode gives entry the next unused name, and returns that name.
-func (s *State) AppendNode(entry NodeEntry) string {
-	entry.Name, entry.State = "n"+strconv.Itoa(s.Settings.NextNodeIndex), inventory.Creating
-	s.Settings.NextNodeIndex++
+// AppendNode gives entry the name with the unused index, and returns that name.
+func (s *State) AppendNode(index int, entry NodeEntry) string {
+	entry.Name, entry.State = "n"+strconv.Itoa(index), inventory.Creating
+	s.Settings.NextNodeIndex = max(s.Settings.NextNodeIndex, index+1)
 	s.Nodes = append(s.Nodes, entry)
 	return entry.Name
 }

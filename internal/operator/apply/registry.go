@@ -1,0 +1,114 @@
+package apply
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
+)
+
+// registryCopyCount hosts store each name claim and each departure of a node. A churn makes too many of those for all hosts.
+const registryCopyCount = 7
+
+// PublishRegistry registers the hosts that have answered in observed, and sends the registry to those that lack it.
+func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observation) error {
+	current, err := e.registerHosts(ctx, func(address string) bool { return observed.SilentHosts[address] == "" })
+	if err != nil {
+		return err
+	}
+	ownDigest := host.ComputeRegistryDigest(current.Registry.Encode())
+	return e.sendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
+		return observed.RegistryDigests[address] != ownDigest
+	}))
+}
+
+// PublishDepartures sends the registry to some hosts of active nodes, after nodes have drained or were deleted.
+func (e *Executor) PublishDepartures(ctx context.Context) error {
+	current, err := e.ReadState()
+	if err != nil {
+		return err
+	}
+	group, _ := e.GroupByHost(current, collections.Filter(current.ListNodes(), func(node inventory.Node) bool { return node.State == inventory.Active }))
+	addresses := collections.Filter(group.Addresses, func(address string) bool { return !e.HasTimedOut(address) })
+	return e.sendRegistry(ctx, current, addresses[:min(len(addresses), registryCopyCount)])
+}
+
+// registerHosts registers the hosts that an earlier release has added, if hasAnswered holds. It returns the resulting state.
+func (e *Executor) registerHosts(ctx context.Context, hasAnswered func(address string) bool) (*spec.State, error) {
+	current, err := e.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	unregistered := collections.Filter(current.Hosts, func(record inventory.HostRecord) bool {
+		_, isRegistered := current.Registry.Hosts[record.ID]
+		return record.ID != "" && !isRegistered && hasAnswered(record.Address)
+	})
+	if len(unregistered) == 0 {
+		return current, nil
+	}
+	err = e.UpdateState(ctx, func(latest *spec.State) error {
+		latest.Registry, current = latest.Registry.RegisterHosts(unregistered, unregistered), latest
+		return nil
+	})
+	return current, err
+}
+
+// sendRegistry only reports a host that fails, because every reader merges the copies of all hosts.
+func (e *Executor) sendRegistry(ctx context.Context, current *spec.State, addresses []string) error {
+	if len(current.Hosts) == 0 {
+		return nil
+	}
+	_, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+		return host.MergeRegistryTask.Call(ctx, target, current.Registry)
+	})
+	if err := plan.JoinHostFailures(failures); err != nil {
+		e.ReportProgress("the network's registry was not stored on %v", err)
+	}
+	return context.Cause(ctx)
+}
+
+// ClaimNames returns the first of count consecutive name indexes, from minIndex on, that no other directory gets.
+// descriptions has the hosts that answer. Two claims exclude each other if their first registryCopyCount hosts share one.
+func (e *Executor) ClaimNames(ctx context.Context, descriptions map[string]host.Description, minIndex, count int) (int, error) {
+	current, err := e.registerHosts(ctx, func(address string) bool { return descriptions[address].ID != "" })
+	if err != nil {
+		return 0, err
+	}
+	candidates := collections.Filter(slices.Collect(maps.Keys(descriptions)), func(address string) bool {
+		return descriptions[address].GenesisHash == current.GenesisHash && descriptions[address].KeepsRegistry
+	})
+	if len(candidates) == 0 {
+		return minIndex, nil
+	}
+	slices.SortFunc(candidates, func(a, b string) int { return cmp.Compare(descriptions[a].ID, descriptions[b].ID) })
+	claim, allFailures := host.NameClaim{MinIndex: uint64(minIndex), Count: uint64(count), Registry: current.Registry}, map[string]error{}
+	claimOn := func(addresses []string) []uint64 {
+		grants, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (uint64, error) {
+			return host.ClaimNamesTask.Call(ctx, target, claim)
+		})
+		maps.Copy(allFailures, failures)
+		return slices.Collect(maps.Values(grants))
+	}
+	// The first host chooses, so that concurrent claims do not refute each other on the rest.
+	for ; len(candidates) > 0 && ctx.Err() == nil; candidates = collections.Filter(candidates, func(address string) bool { return allFailures[address] == nil }) {
+		chosen := claimOn(candidates[:1])
+		if len(chosen) == 0 {
+			continue
+		}
+		claim.MinIndex = chosen[0]
+		highest := slices.Max(append(claimOn(candidates[1:min(len(candidates), registryCopyCount)]), claim.MinIndex))
+		if highest == claim.MinIndex {
+			return int(highest), nil
+		}
+		claim.MinIndex = highest + claim.Count
+	}
+	return 0, cmp.Or(context.Cause(ctx), fmt.Errorf("no host has recorded the new nodes' names: %w", plan.JoinHostFailures(allFailures)))
+}

@@ -1,0 +1,121 @@
+package observe
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"rowena.example/snownet/internal/operator/agent"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
+)
+
+// QueryWholeNetwork observes every host and every validator that the roster or any host names. Afterwards the
+// directory's state lists those hosts. limits must have a DiscoveryTimeout.
+//
+// A command that speaks for the whole network keeps this invariant: each of those hosts and validators has shown the
+// command's effect, or the operator has given it up, or the command names it and fails. It checks that before an irreversible
+// step. The ones that it cannot reach are the result's SilentHosts, and its Nodes that are Unmanaged.
+func (o *Observer) QueryWholeNetwork(ctx context.Context, limits StatusLimits) (Observation, error) {
+	observed, err := o.QueryNodes(ctx, nil, limits)
+	if err != nil {
+		return observed, err
+	}
+	current, stateErr := o.ReadState()
+	if stateErr != nil || observed.IsMember != nil {
+		return observed, stateErr
+	}
+	// No node has given a roster, so the last one that this directory has read stands.
+	recorded := collections.Map(current.UnmanagedNodes, func(node inventory.Node) inventory.NodeStatus {
+		return inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable}
+	})
+	inventory.ProbeNodes(ctx, o.GetConnector(), recorded, current.GenesisHash, func(inventory.NodeStatus) bool { return true })
+	for index, status := range recorded {
+		if status.Detail != nil {
+			recorded[index].Release = status.Detail.Release
+		}
+	}
+	observed.addMembers(recorded, current)
+	return observed, context.Cause(ctx)
+}
+
+// getRegistryDigest returns the host.NodeStatus.RegistryDigest of one host's reports, or "" if it has no node.
+func getRegistryDigest(reports []host.NodeStatus) string {
+	if len(reports) == 0 {
+		return ""
+	}
+	return reports[0].RegistryDigest
+}
+
+// followRegistry applies the registries of the hosts in reports to the stored state, and reports whether its hosts
+// or nodes have changed. It adds to failures each host that has not given its registry, or that cannot be recorded.
+func (o *Observer) followRegistry(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (hasChanged bool) {
+	if len(current.Hosts) == 0 {
+		return false
+	}
+	merged := o.readRegistries(ctx, current, reports, failures, timeout)
+	isRecordMissing := func(entry spec.NodeEntry) bool {
+		hostReports, hasAnswered := reports[entry.Host]
+		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name })
+	}
+	updated := current.Clone()
+	hasChanged = updated.ApplyRegistry(merged, isRecordMissing)
+	if !hasChanged && bytes.Equal(updated.Registry.Encode(), current.Registry.Encode()) {
+		return false
+	}
+	err := o.UpdateState(ctx, func(latest *spec.State) error {
+		latest.ApplyRegistry(merged, isRecordMissing)
+		return nil
+	})
+	if err != nil {
+		o.ReportProgress("record the changes of other operators: %v", err)
+		for _, record := range updated.Hosts {
+			if !slices.Contains(current.Hosts, record) {
+				failures[record.Address] = fmt.Errorf("this directory cannot record it: %w", err)
+			}
+		}
+	}
+	return hasChanged && err == nil
+}
+
+// readRegistries returns the union of the registries that differ from that of current. It asks one host for each digest.
+func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (merged inventory.Registry) {
+	ownDigest, known, group := host.ComputeRegistryDigest(current.Registry.Encode()), map[string]inventory.Registry{}, o.NewHostGroup(current, nil)
+	var cached map[string]inventory.Registry
+	if stored := o.registriesByDigest.Load(); stored != nil {
+		cached = *stored
+	}
+	addresses, isVisited := slices.Sorted(maps.Keys(reports)), map[string]bool{"": true, ownDigest: true}
+	for _, address := range addresses {
+		digest := getRegistryDigest(reports[address])
+		if registry, isCached := cached[digest]; isCached {
+			known[digest] = registry
+		} else if !isVisited[digest] {
+			group.Addresses, isVisited[digest] = append(group.Addresses, address), true
+		}
+	}
+	if !slices.ContainsFunc(addresses, func(address string) bool { return len(reports[address]) > 0 }) {
+		group.Addresses = addresses // All nodes may have moved to hosts that this directory lacks.
+	}
+	registries, readFailures := CallHosts(ctx, group, timeout, func(ctx context.Context, _ string, target host.Host) (inventory.Registry, error) {
+		return host.ReadRegistryTask.Call(ctx, target, struct{}{})
+	})
+	for address, err := range readFailures {
+		if !agent.IsAnswer(err) { // An agent of an earlier release keeps no registry.
+			failures[address] = err
+		}
+	}
+	for _, registry := range registries {
+		known[host.ComputeRegistryDigest(registry.Encode())] = registry
+	}
+	for _, registry := range known {
+		merged = merged.Merge(registry)
+	}
+	o.registriesByDigest.Store(&known)
+	return merged
+}

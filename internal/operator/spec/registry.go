@@ -1,0 +1,42 @@
+package spec
+
+import (
+	"slices"
+
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/collections"
+)
+
+// SetHosts is this directory's own change of its hosts. It forgets the nodes of those that are gone.
+func (s *State) SetHosts(records []inventory.HostRecord) {
+	s.Registry = s.Registry.RegisterHosts(s.Hosts, records)
+	s.replaceHosts(records)
+}
+
+func (s *State) replaceHosts(records []inventory.HostRecord) {
+	isListed := collections.BuildSet(collections.Map(records, func(record inventory.HostRecord) string { return record.Address }))
+	s.Hosts, s.Nodes = records, collections.Filter(s.Nodes, func(entry NodeEntry) bool { return isListed[entry.Host] })
+}
+
+// DeleteNodes forgets the named nodes, and keeps every directory from creating them again.
+func (s *State) DeleteNodes(names []string) {
+	s.Registry.Deleted = s.Registry.Deleted.Add(names...)
+	s.Nodes = collections.Filter(s.Nodes, func(entry NodeEntry) bool { return !slices.Contains(names, entry.Name) })
+}
+
+// ApplyRegistry merges other, takes over the changes that other directories have registered, and reports whether
+// the hosts or the nodes have changed. A node changes only if isRecordMissing holds, since otherwise its host knows best.
+func (s *State) ApplyRegistry(other inventory.Registry, isRecordMissing func(NodeEntry) bool) (hasChanged bool) {
+	previousHosts, previousNodes := s.Hosts, s.Nodes
+	s.Registry = s.Registry.Merge(other)
+	if records := s.Registry.UpdateHosts(s.Hosts); !slices.Equal(records, s.Hosts) {
+		s.replaceHosts(records)
+	}
+	s.Nodes = collections.Filter(s.Nodes, func(entry NodeEntry) bool { return !s.Registry.Deleted.Contains(entry.Name) || !isRecordMissing(entry) })
+	for index, entry := range s.Nodes {
+		if entry.IsPresent() && s.Registry.Drained.Contains(entry.Name) && isRecordMissing(entry) {
+			s.Nodes[index].State = inventory.Drained
+		}
+	}
+	return !slices.Equal(previousHosts, s.Hosts) || !slices.Equal(previousNodes, s.Nodes)
+}
