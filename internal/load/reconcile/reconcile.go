@@ -73,13 +73,11 @@ type reconciler struct {
 	// undecidedCount counts the rows that compareRow could not judge, and firstUndecided names the first.
 	undecidedCount int
 	firstUndecided string
-	// firstHeight is the first block to read.
-	firstHeight uint64
 }
 
 // Run returns the differences. Its memory grows with the number of rows, by about 150 bytes each.
 func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Mapping, options Options) (*Report, error) {
-	r := &reconciler{mapping: mapping, payments: map[chain.Payment]paymentState{}, accounts: map[uint32]*accountState{}, firstHeight: math.MaxUint64}
+	r := &reconciler{mapping: mapping, payments: map[chain.Payment]paymentState{}, accounts: map[uint32]*accountState{}}
 	r.reusedPayments, r.openNonces = map[chain.Payment][]replayRow{}, map[chain.NonceKey]bool{}
 	for _, path := range options.ResultsPaths {
 		if err := r.readExpectations(path, ledger.Genesis); err != nil {
@@ -104,11 +102,18 @@ func Run(ctx context.Context, ledger *ledgerclient.Client, mapping *customers.Ma
 			return nil, fmt.Errorf("%s: %w", cmp.Or(options.BalancesPath, "the results"), err)
 		}
 	}
+	firstHeight := uint64(math.MaxUint64)
+	for _, replay := range r.replays {
+		if err := r.locateReplay(ctx, ledger, replay); err != nil {
+			return nil, err
+		}
+		firstHeight = min(firstHeight, replay.getScanHeight())
+	}
 	balances, height, err := ledger.ReadBalancesAt(ctx, accountset.Collect(slices.Values(accounts)), options.Height)
 	if err != nil {
 		return nil, err
 	}
-	for block, err := range ledger.StreamBlocks(ctx, r.firstHeight, height) {
+	for block, err := range ledger.StreamBlocks(ctx, firstHeight, height) {
 		if err != nil {
 			return nil, err
 		}
@@ -175,7 +180,6 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		r.report.MissingEvidence = append(r.report.MissingEvidence, path+" has no rows")
 	}
 	for _, replay := range r.replays[firstIndex:] {
-		r.firstHeight = min(r.firstHeight, replay.getScanHeight())
 		if replay.scheduledRowCount == 0 {
 			r.uncountedPaths = append(r.uncountedPaths, path)
 		}
@@ -185,7 +189,9 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 
 // setOpeningBalances runs after the blocks are applied, which order the replays that have no height of their own.
 func (r *reconciler) setOpeningBalances() {
-	slices.SortStableFunc(r.replays, func(a, b *replayState) int { return cmp.Compare(a.getFirstHeight(), b.getFirstHeight()) })
+	slices.SortStableFunc(r.replays, func(a, b *replayState) int {
+		return cmp.Or(cmp.Compare(a.getFirstHeight(), b.getFirstHeight()), cmp.Compare(a.movedHeight, b.movedHeight))
+	})
 	for _, replay := range slices.Backward(r.replays) {
 		for account, opening := range replay.openings {
 			r.accounts[account].opening = opening

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/ledgerclient"
@@ -39,6 +40,8 @@ type manifest struct {
 	Ordered     bool    `json:"ordered"`
 	FromSites   bool    `json:"from_sites"`
 
+	// StartPosition names the chain of the following fields. It is zero if that is unknown.
+	StartPosition client.Position `json:"start_position,omitzero"`
 	// StartHeight is the accepted height before the replay. Balances and NextNonces are those of the
 	// trace's accounts at that time, in ascending order, and GapNonces are the kept nonces below NextNonces that were unused or closed.
 	StartHeight uint64              `json:"start_height"`

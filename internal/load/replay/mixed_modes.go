@@ -72,8 +72,9 @@ func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) err
 	others, silentHosts, err := r.ledger.ExchangeReplays(ctx, ledgerclient.UnfinishedReplay{})
 	// A replay that keeps nonces starts only once a block has decided a renumbered one's rows. Otherwise two replays
 	// with one start height would each refuse the other's resume.
+	// Heights on two chains give no order. But no such replay has started since the renumbered one was recorded as unfinished.
 	minLaterHeight := uint64(0)
-	if !r.options.KeepNonces {
+	if !r.options.KeepNonces && (!r.start.isMoved || slices.ContainsFunc(others, func(other ledgerclient.UnfinishedReplay) bool { return other.ID == r.getReplayID() })) {
 		minLaterHeight = r.manifest.StartHeight + min(r.manifest.RowCount, 1)
 	}
 	for _, other := range others {
@@ -125,7 +126,7 @@ func (r *run) proveNotKept(ctx context.Context, recorded *recordedLoad) error {
 		}
 	}
 	isStartDiscarded := sync.OnceValue(func() (isDiscarded bool) {
-		for _, err := range r.ledger.StreamBlocks(ctx, r.manifest.StartHeight+1, r.manifest.StartHeight+1) {
+		for _, err := range r.ledger.StreamBlocks(ctx, r.start.height+1, r.start.height+1) {
 			isDiscarded = err != nil
 		}
 		return isDiscarded
@@ -134,9 +135,9 @@ func (r *run) proveNotKept(ctx context.Context, recorded *recordedLoad) error {
 	ownErr := r.ledger.LookUpNonces(ctx, slices.Values(ownNonces), func(use ledgerclient.NonceUse) {
 		for _, row := range rowsByOwnNonce[use.NonceKey()] {
 			switch key := (chain.NonceKey{Account: use.From, Nonce: row.assignedNonce}); {
-			case use.State == ledgerclient.NonceUsed && use.Payment == row.payment && use.Height > r.manifest.StartHeight:
+			case use.State == ledgerclient.NonceUsed && use.Payment == row.payment && !r.start.isAfter(use):
 				conflictsByAssignedNonce[key] = fmt.Errorf("row %d was executed with its own nonce at height %d", row.index, use.Height)
-			case use.State == ledgerclient.NoncePruned && (use.Nonce >= recorded.firstNonces[use.From] || isStartDiscarded()):
+			case use.State == ledgerclient.NoncePruned && (use.Nonce >= recorded.firstNonces[use.From] || !r.start.isAfter(use) || isStartDiscarded()):
 				conflictsByAssignedNonce[key] = fmt.Errorf("row %d may have been executed with its own nonce, whose transfer no node stores", row.index)
 			}
 		}

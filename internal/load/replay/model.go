@@ -21,7 +21,8 @@ type sequentialModel struct {
 
 func newSequentialModel(balances, nextNonces []uint64) *sequentialModel {
 	return &sequentialModel{
-		openingBalances: balances, balances: slices.Clone(balances), nextNonces: slices.Clone(nextNonces), usedAbove: map[chain.NonceKey]bool{},
+		openingBalances: balances, balances: slices.Clone(balances), nextNonces: slices.Clone(nextNonces),
+		usedAbove: map[chain.NonceKey]bool{}, unusedBelow: map[chain.NonceKey]bool{},
 	}
 }
 

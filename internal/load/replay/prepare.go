@@ -55,12 +55,17 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
 	if recorded, isRecorded := r.load.(*recordedLoad); isRecorded {
 		r.tracker.scheduledRowCount, r.tracker.reference = recorded.countScheduledRows(), r.manifest.Reference
-		r.tracker.firstStartHeight, r.tracker.isResumed = r.manifest.StartHeight, r.isResumed()
+		r.tracker.firstStartHeight, r.tracker.isResumed = r.start.height, r.isResumed()
+		r.tracker.unwrittenPosition = r.ledger.GetPositionAt(r.startHeight)
 	} else {
 		r.tracker.withheldRowCount = 1
 	}
 	if r.options.Ordered {
-		r.tracker.gate = newDependencyGate(r.load.(*recordedLoad).model.openingBalances, r.sendGatedRow)
+		funds := r.start.balances
+		if r.start.hasUnknownBalances {
+			funds = make([]uint64, len(funds))
+		}
+		r.tracker.gate = newDependencyGate(funds, r.sendGatedRow)
 	}
 	if err := r.connectGenerators(ctx); err != nil {
 		return nil, err

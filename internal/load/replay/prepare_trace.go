@@ -55,6 +55,13 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 			return fmt.Errorf("--keep-nonces: look up which of the trace's nonces are used; nothing was sent, see `snownet status`: %w", err)
 		}
 	}
+	keptReferences := uses.listReferences()
+	if r.start = (replayStart{height: r.startHeight, balances: table.Balances}); r.isResumed() {
+		if r.start, err = r.locateStart(ctx, source, table, current, keptReferences); err != nil {
+			return fmt.Errorf("--resume: nothing was sent: %w", err)
+		}
+		table.Balances = r.start.balances
+	}
 	recorded, err := newRecordedLoad(r.options, source, table)
 	if err == nil {
 		err = recorded.limitSchedule(ctx, maxRowCount)
@@ -67,7 +74,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	} else if err := r.createManifest(ctx, recorded, table, uses); err != nil {
 		return err
 	}
-	recorded.applyManifest(r.manifest, uses.listReferences())
+	recorded.applyManifest(r.manifest, keptReferences)
 	if r.isResumed() {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
@@ -82,7 +89,7 @@ func (r *run) isResumed() bool { return r.options.ResumePath != "" }
 func (r *run) openTrace(ctx context.Context) (*trace.Trace, error) {
 	mapping, err := customers.Read(r.network.GetDirectory())
 	if err == nil && len(mapping.Names) > 0 {
-		_, err = r.ledger.ExchangeCustomerAccounts(ctx, mapping.ListAccounts()) // An agent may have missed their import.
+		r.customerAccounts, err = r.ledger.ExchangeCustomerAccounts(ctx, mapping.ListAccounts()) // An agent may have missed their import.
 	}
 	if err != nil {
 		return nil, err
@@ -161,6 +168,7 @@ func (r *run) createManifest(ctx context.Context, recorded *recordedLoad, table 
 		return err
 	}
 	r.manifest.RowCount, r.manifest.StartHeight, r.manifest.GapNonces = recorded.rowCount, r.startHeight, uses.listUnpaid()
+	r.manifest.StartPosition = r.ledger.GetPositionAt(r.startHeight)
 	r.manifest.setAccounts(r.lease.Accounts, table)
 	r.options.ManifestPath = cmp.Or(r.options.ManifestPath, r.manifest.getDefaultPath(r.network.GetDirectory()))
 	if err := r.manifest.createFile(ctx, r.options.ManifestPath); err != nil {

@@ -44,7 +44,7 @@ func (n *fakeNetwork) convertToRelease2(path string) string {
 	n.tb.Helper()
 	contents, err := os.ReadFile(path)
 	require.NoError(n.tb, err)
-	return writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){5}$`).ReplaceAllString(string(contents), ""))
+	return writeTrace(n.tb, regexp.MustCompile(`(?m)(,[^,\n]*){6}$`).ReplaceAllString(string(contents), ""))
 }
 
 // interruptedTrace has two immediate rows, and a third after an hour.

@@ -60,7 +60,6 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 // applyManifest must precede listSteps.
 func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64) {
 	l.reference, l.keptReferences = m.Reference, keptReferences
-	l.model.unusedBelow = map[chain.NonceKey]bool{}
 	for account, nonces := range m.GapNonces {
 		for _, nonce := range nonces {
 			l.model.unusedBelow[chain.NonceKey{Account: account, Nonce: nonce}] = true

@@ -48,6 +48,9 @@ type run struct {
 	rewrite pendingRewrite
 	// startHeight is the accepted height before the load's accounts were read.
 	startHeight uint64
+	// start is set for a trace, and so are customerAccounts.
+	start            replayStart
+	customerAccounts accountset.Set
 	// manifest is nil for a generated load, and generatedAccounts is empty for a trace.
 	manifest          *manifest
 	generatedAccounts accountset.Set

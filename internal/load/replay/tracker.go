@@ -67,9 +67,11 @@ type tracker struct {
 	timeZero    time.Time
 	// startHeight is the accepted height before the run, and answeredHeight the greatest since.
 	startHeight, answeredHeight uint64
-	// firstStartHeight is the startHeight of the run that wrote the manifest, which differs if isResumed.
+	// firstStartHeight is the height of the replayStart, which differs from startHeight if isResumed.
 	firstStartHeight uint64
-	isResumed        bool
+	// unwrittenPosition names the chain of firstStartHeight, until a line has it.
+	unwrittenPosition client.Position
+	isResumed         bool
 	// reference is the manifest's.
 	reference     uint64
 	observeAnswer func(*results.Row)
@@ -279,6 +281,7 @@ func (t *tracker) writeRow(row *trackedRow) {
 		row.ID = row.FormatID(t.genesisHash)
 	}
 	row.StartHeight, row.ScheduledRowCount = t.firstStartHeight, cmp.Or(t.scheduledRowCount, t.nextJobID)
+	row.StartPosition, t.unwrittenPosition = t.unwrittenPosition, client.Position{}
 	t.writeErr = t.writer.Write(&row.Row)
 }
 

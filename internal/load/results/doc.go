@@ -4,7 +4,7 @@
 //
 //	row,status,height,latency_ms,id,from,to,amount,nonce,reason,node,sent_unix_ms,answered_unix_ms,kind,group,winner_id,
 //	payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,
-//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference
+//	start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference,start_position
 //
 // The header is the format's version: columns are found by name, and those after node are optional.
 // A value that does not exist, such as the height of a pending transfer, is an empty field. Readers
@@ -25,4 +25,5 @@
 //	scheduled_rows      the number of lines in the file of a replay that was not interrupted
 //	abandoned_unix_ms   the time at which the replay stopped waiting for a pending row
 //	nonce_source        trace if --keep-nonces kept the row's nonce, and otherwise replay
+//	start_position      in the first line of a trace's results, the position of a chain that has start_height
 package results

@@ -76,6 +76,9 @@ func (r *Reader) Read() (Row, error) {
 	row.ResentUnixMilli = int64(r.parseOptionalInteger(columnResent))
 	row.StartHeight, row.ScheduledRowCount = r.parseOptionalInteger(columnStartHeight), r.parseOptionalInteger(columnScheduledRows)
 	row.AbandonedUnixMilli = int64(r.parseOptionalInteger(columnAbandoned))
+	if err := row.StartPosition.UnmarshalText([]byte(r.table.GetField(columnStartPosition))); err != nil {
+		r.recordError(columnStartPosition, err)
+	}
 	return row, cmp.Or(r.err, r.table.CheckLastRecord())
 }
 

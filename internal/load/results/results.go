@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 )
 
@@ -118,6 +119,8 @@ type Row struct {
 	// unknown. For a generated load it counts the rows planned before this one was written.
 	// Unless it is 0, StartHeight is the accepted height before that replay.
 	StartHeight, ScheduledRowCount uint64
+	// StartPosition names the chain of StartHeight. At most one row of a replay has it.
+	StartPosition client.Position
 	// AbandonedUnixMilli is when the client stopped waiting for a Pending row, or 0 if unknown.
 	AbandonedUnixMilli int64
 }
@@ -154,6 +157,7 @@ const (
 	columnAbandoned
 	columnNonceSource
 	columnReference
+	columnStartPosition
 	columnCount
 )
 
@@ -161,5 +165,5 @@ var columnNames = [columnCount]string{
 	"row", "status", "height", "latency_ms", "id", "from", "to", "amount", "nonce", "reason", "node",
 	"sent_unix_ms", "answered_unix_ms", "kind", "group", "winner_id", "payment_id", "from_name", "to_name",
 	"expected", "from_opening", "to_opening", "held_ms", "first_node", "attempts", "resent_unix_ms",
-	"start_height", "scheduled_rows", "abandoned_unix_ms", "nonce_source", "reference",
+	"start_height", "scheduled_rows", "abandoned_unix_ms", "nonce_source", "reference", "start_position",
 }

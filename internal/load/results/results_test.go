@@ -48,7 +48,7 @@ func TestRowsSurviveTheFile(t *testing.T) {
 
 func TestFileFormat(t *testing.T) {
 	actual := formatRow(Row{Index: 3, Status: Pending, ID: "ab", Payment: chain.Payment{From: 1, To: 2, Amount: 5}, Node: "=cmd", Kind: KindFree})
-	expected := strings.TrimSpace(requiredHeader) + ",sent_unix_ms,answered_unix_ms,kind,group,winner_id,payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference\n3,pending,,,ab,1,2,5,0,,'=cmd,,,free,,,,,,,,,,,,,,,,,\n"
+	expected := strings.TrimSpace(requiredHeader) + ",sent_unix_ms,answered_unix_ms,kind,group,winner_id,payment_id,from_name,to_name,expected,from_opening,to_opening,held_ms,first_node,attempts,resent_unix_ms,start_height,scheduled_rows,abandoned_unix_ms,nonce_source,reference,start_position\n3,pending,,,ab,1,2,5,0,,'=cmd,,,free,,,,,,,,,,,,,,,,,,\n"
 	if actual != expected {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}

@@ -53,6 +53,7 @@ func (w *Writer) Write(row Row) error {
 	}
 	if row.ScheduledRowCount > 0 {
 		fields[columnStartHeight], fields[columnScheduledRows] = strconv.FormatUint(row.StartHeight, 10), strconv.FormatUint(row.ScheduledRowCount, 10)
+		fields[columnStartPosition] = row.StartPosition.String()
 	}
 	if expected := row.Expected; expected.Outcome != "" {
 		fields[columnExpected], fields[columnNonceSource] = string(expected.Outcome), string(expected.NonceSource)

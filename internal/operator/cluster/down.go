@@ -169,8 +169,7 @@ func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) err
 			names = append(names, spec.CredentialFileName, spec.OperatorCredentialFileName)
 			err = network.Local.RemoveReleases()
 		}
-		err = errors.Join(err, network.GetEventLog().Delete(), network.Local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.LeaseDirectoryName), spec.LeaseEntryPattern),
-			statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.ManifestDirectoryName), spec.ManifestEntryPattern))
+		err = errors.Join(err, network.GetEventLog().Delete(), network.Local.RemoveGenesis(), statefile.RemoveMatchingOrUnlink(network.Environment.Files, network.GetPath(spec.LeaseDirectoryName), spec.LeaseEntryPattern))
 		for _, name := range append(names, statefile.GetSparePath(spec.StateFileName), spec.StateFileName, spec.StateLockName, spec.CredentialLockName, spec.ReservationsFileName, creationLockName) {
 			err = errors.Join(err, statefile.RemoveTree(network.Environment.Files, network.GetPath(name)))
 		}

@@ -77,9 +77,7 @@ func (c *Client) provePositions(ctx context.Context, node probedNode) error {
 		if position.IsZero() || position == node.status.Position {
 			continue
 		}
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		_, err := node.WithTracker(client.NewPositionTracker(position)).GetNetwork(attemptCtx)
-		if cancel(); err != nil {
+		if err := node.provePosition(ctx, position); err != nil {
 			return fmt.Errorf("an earlier command got an answer at height %d: %w", position.Height, err)
 		}
 	}
