@@ -108,15 +108,18 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 		return fmt.Errorf("%w; pass the key in force with --key-file", err)
 	} else if receipt == nil {
 		return err
-	} else if err == nil && receipt.KeyHeight != 0 {
-		err = ledger.WaitForKey(ctx, payment.From, receipt.KeyHeight)
-	}
-	if err != nil {
+	} else if err != nil {
 		app.reportProgress("warning: %v", err)
+	}
+	var keyErr error
+	if receipt.KeyHeight != 0 {
+		keyErr = ledger.WaitForKey(ctx, payment.From, receipt.KeyHeight)
 	}
 	text := fmt.Sprintf("%s: %s, height %d\nid %s\n", receipt.Status, chain.Payment(receipt.Payment).Describe(), receipt.Height, receipt.ID)
 	if err := app.printResult(receipt, text+describeKeyChange(receipt.Result)); err != nil {
 		return err
+	} else if keyErr != nil {
+		return fmt.Errorf("the change is accepted, but its key is not in force before height %d; repeat the command to wait for it: %w", receipt.KeyHeight, keyErr)
 	}
 	return checkReceipt(ctx, receipt)
 }
