@@ -75,7 +75,7 @@ original network gets chain_replaced. With --hosts, first run 'snownet init' as 
 		Example: "  snownet restore /srv/backups/testnet --dir clone\n  snownet restore s3://backups/testnet --hosts hosts.txt --nodes 60",
 		Args:    cobra.ExactArgs(1),
 	}
-	var options backup.RestoreOptions
+	options := backup.RestoreOptions{MergeByName: map[string]func(existing, saved []byte) ([]byte, error){customers.FileName: customers.MergeFiles}}
 	completeOptions := addPlacementFlags(command, &options.Up)
 	command.Flags().Uint64Var(&options.Height, "height", 0, "height of the backup, if URL holds several (default: the highest)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

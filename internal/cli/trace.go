@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,7 +96,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 		options.ReportProgress = app.reportProgress
 		return app.runOnDirectory(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			return customers.Update(ctx, network.GetDirectory(), func(mapping *customers.Mapping) error {
-				if err := limitNewCustomers(network, mapping); err != nil {
+				if err := limitNewCustomers(ctx, network, mapping); err != nil {
 					return err
 				}
 				summary, err := trace.Import(ctx, options, mapping)
@@ -114,7 +115,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 
 // limitNewCustomers tells mapping which accounts the network has, if it exists. A network with
 // individual opening balances and no names has customers whose accounts an import cannot know.
-func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err error) {
+func limitNewCustomers(ctx context.Context, network *apply.Executor, mapping *customers.Mapping) (err error) {
 	if mapping.ClientAccounts, err = network.GetClientAccounts(); errors.Is(err, spec.ErrNoNetwork) {
 		return nil
 	} else if err != nil {
@@ -125,20 +126,21 @@ func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err
 		return err
 	}
 	mapping.AccountCount = len(balances)
-	for _, balance := range balances {
-		if balance == balances[0] {
-			continue
-		}
-		if len(mapping.Names) == 0 {
-			return fmt.Errorf("the network has opening balances for customers, but %s has none of their names; "+
-				"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
-		}
-		mapping.IsFunded = func(account uint32) bool {
-			return int(account) < len(balances) && balances[account] > 0
-		}
-		break
+	hasOwnBalances := slices.ContainsFunc(balances, func(balance uint64) bool { return balance != balances[0] })
+	if hasOwnBalances && (len(mapping.Names) == 0 || mapping.LacksOpeningNames) {
+		return fmt.Errorf("the network has opening balances for customers, but %s lacks their names; "+
+			"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
 	}
-	return nil
+	ledger, err := ledgerclient.New(network)
+	listReplacedAccounts := sync.OnceValues(func() (accountset.Set, error) { return ledger.ListReplacedAccounts(ctx) })
+	mapping.IsTaken = func(account uint32) (bool, error) {
+		replaced, err := listReplacedAccounts()
+		if err != nil {
+			return false, fmt.Errorf("a new customer needs an account whose key was never replaced, which only a running network can tell: %w", err)
+		}
+		return replaced.Contains(account) || hasOwnBalances && int(account) < len(balances) && balances[account] > 0, nil
+	}
+	return err
 }
 
 // exchangeCustomerAccounts keeps the generated load of every operator off named, and this directory's off theirs.
@@ -177,7 +179,7 @@ func createWithBalances(ctx context.Context, command *cobra.Command, network *ap
 		return nil
 	}
 	return customers.Update(ctx, network.GetDirectory(), func(mapping *customers.Mapping) (err error) {
-		mapping.ClientAccounts = options.ClientAccounts
+		mapping.ClientAccounts, mapping.LacksOpeningNames = options.ClientAccounts, false
 		accounts, err := trace.ReadOpeningBalances(path, mapping)
 		if err != nil {
 			return newUsageError("--balances: %w", err)

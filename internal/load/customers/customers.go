@@ -55,12 +55,14 @@ type Mapping struct {
 	CurrencySymbol string `json:"currency_symbol,omitempty"`
 	// Names is indexed by account. An account without a customer has "".
 	Names []string `json:"names"`
+	// LacksOpeningNames means that the first names came from a trace, so those of the opening balances may be missing.
+	LacksOpeningNames bool `json:"lacks_opening_names,omitempty"`
 
 	// AccountCount, unless 0, bounds the accounts of new customers, who also avoid ClientAccounts.
 	AccountCount   int            `json:"-"`
 	ClientAccounts accountset.Set `json:"-"`
-	// IsFunded, unless nil, reports the accounts with an opening balance of their own, which new customers avoid too.
-	IsFunded func(account uint32) bool `json:"-"`
+	// IsTaken, unless nil, reports the accounts with an opening balance or a key of their own, which new customers avoid too.
+	IsTaken func(account uint32) (bool, error) `json:"-"`
 	// Path is the mapping's file, for messages.
 	Path string `json:"-"`
 
@@ -199,8 +201,16 @@ func (m *Mapping) AddCustomer(name string) (uint32, error) {
 		return account, err
 	}
 	account := uint32(len(m.Names))
-	for m.ClientAccounts.Contains(account) || m.IsFunded != nil && m.IsFunded(account) {
-		account++
+	for ; ; account++ {
+		isTaken := m.ClientAccounts.Contains(account)
+		if !isTaken && m.IsTaken != nil {
+			isTaken, err = m.IsTaken(account)
+		}
+		if err != nil {
+			return 0, err
+		} else if !isTaken {
+			break
+		}
 	}
 	switch {
 	case m.AccountCount > 0 && int(account) >= m.AccountCount:

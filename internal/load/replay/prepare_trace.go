@@ -88,9 +88,6 @@ func (r *run) isResumed() bool { return r.options.ResumePath != "" }
 
 func (r *run) openTrace(ctx context.Context) (*trace.Trace, error) {
 	mapping, err := customers.Read(r.network.GetDirectory())
-	if err == nil && len(mapping.Names) > 0 {
-		r.customerAccounts, err = r.ledger.ExchangeCustomerAccounts(ctx, mapping.ListAccounts()) // An agent may have missed their import.
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +95,24 @@ func (r *run) openTrace(ctx context.Context) (*trace.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trace.OpenWithNames(ctx, r.options.TracePath, accountCount, mapping, r.options.ReportProgress)
+	source, err := trace.OpenWithNames(ctx, r.options.TracePath, accountCount, mapping, r.options.ReportProgress)
+	if err != nil {
+		return nil, err
+	}
+	// Only an account of the genesis can be a customer's.
+	if maps.DeleteFunc(source.UnknownNames, func(account uint32, _ string) bool { return int(account) >= r.ledger.Genesis.AccountCount }); len(source.UnknownNames) > 0 {
+		err = customers.Update(ctx, r.network.GetDirectory(), func(current *customers.Mapping) error {
+			if err := current.AddNames(source.UnknownNames); err != nil {
+				return fmt.Errorf("%s: nothing was sent: %w", r.options.TracePath, err)
+			}
+			mapping = current
+			return current.Save()
+		})
+	}
+	if err == nil && len(mapping.Names) > 0 {
+		r.customerAccounts, err = r.ledger.ExchangeCustomerAccounts(ctx, mapping.ListAccounts()) // An agent may have missed their import.
+	}
+	return source, err
 }
 
 // checkSenderKeys fails if the replay cannot sign a row of source.

@@ -58,6 +58,9 @@ type Trace struct {
 	// ReceiverKeys has the to_key of each receiver that has one, and HighestKeylessReceiver bounds the receivers of the rows without one.
 	ReceiverKeys           map[uint32]chain.PublicKey
 	HighestKeylessReceiver uint32
+	// UnknownNames has the names that the mapping lacks, by account. It is nil unless each of them names one account and each
+	// of those has one name, as after an import.
+	UnknownNames map[uint32]string
 
 	input        inputFile
 	accountCount int
@@ -114,8 +117,11 @@ func Open(ctx context.Context, path string, accountCount int, reportProgress Pro
 func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *customers.Mapping, reportProgress ProgressFunc) (*Trace, error) {
 	trace := &Trace{input: inputFile{path: path}, mapping: mapping, accountCount: accountCount, isUsed: make([]bool, accountCount), EarliestTime: math.MaxInt64}
 	trace.ReceiverKeys = map[uint32]chain.PublicKey{}
+	trace.UnknownNames = map[uint32]string{}
 	err := trace.scanRows(ctx, func(row Row) error {
 		trace.summarizeRow(row)
+		trace.collectName(row.From, row.FromName)
+		trace.collectName(row.To, row.ToName)
 		reportProgress.reportRows("checked", trace.RowCount)
 		return nil
 	})
@@ -124,6 +130,9 @@ func OpenWithNames(ctx context.Context, path string, accountCount int, mapping *
 	}
 	if trace.RowCount == 0 {
 		return nil, fmt.Errorf("%s: there are no rows below the header", path)
+	}
+	if new(customers.Mapping).AddNames(trace.UnknownNames) != nil {
+		trace.UnknownNames = nil
 	}
 	for account := range trace.Senders {
 		trace.Senders[account].nonces.mergeRuns()
@@ -156,6 +165,16 @@ func (t *Trace) summarizeRow(row Row) {
 		sender.nonces.addNonce(row.Nonce)
 	} else {
 		sender.ImplicitCount++
+	}
+}
+
+func (t *Trace) collectName(account uint32, name string) {
+	if t.mapping == nil || t.UnknownNames == nil || name == "" || t.mapping.GetName(account) != "" {
+		return
+	} else if earlier, exists := t.UnknownNames[account]; !exists {
+		t.UnknownNames[account] = strings.Clone(name) // A field shares its row's memory.
+	} else if earlier != name {
+		t.UnknownNames = nil
 	}
 }
 

@@ -34,6 +34,8 @@ type RestoreOptions struct {
 	Height uint64
 	// Up places the new nodes. Its fields for the genesis must be zero.
 	Up cluster.UpOptions
+	// MergeByName has, for some of the backup's files, the function that combines the directory's version with the backup's.
+	MergeByName map[string]func(existing, saved []byte) ([]byte, error)
 }
 
 // Restore creates and starts a network that continues the chain of a backup, in a directory without a network.
@@ -55,7 +57,7 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if origin.Epoch, err = recovery.ChooseEpoch(builder.GetState().Epoch, time.Now()); err != nil {
 		return nil, err
 	}
-	files, err := c.readMissingFiles(ctx, network.GetDirectory())
+	files, err := c.readMissingFiles(ctx, network.GetDirectory(), options)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +124,8 @@ func listMemberNames(genesis *chain.Genesis, state *execution.State) (names []st
 	return names
 }
 
-// readMissingFiles returns the contents of the backup's Files that directory lacks, by path. It fails if one differs.
-func (c *contents) readMissingFiles(ctx context.Context, directory string) (map[string][]byte, error) {
+// readMissingFiles returns the contents of the backup's Files that directory lacks, by path. It fails if one differs and cannot be merged.
+func (c *contents) readMissingFiles(ctx context.Context, directory string, options RestoreOptions) (map[string][]byte, error) {
 	missing := map[string][]byte{}
 	for name, key := range c.Files {
 		data, err := c.bucket.Read(ctx, key)
@@ -133,8 +135,16 @@ func (c *contents) readMissingFiles(ctx context.Context, directory string) (map[
 		path := filepath.Join(directory, name)
 		if existing, err := os.ReadFile(path); errors.Is(err, fs.ErrNotExist) {
 			missing[path] = data
-		} else if err != nil || !bytes.Equal(existing, data) {
-			return nil, cmp.Or(err, fmt.Errorf("%s differs from the backup's: move it away, or pass another --dir", path))
+		} else if err != nil {
+			return nil, err
+		} else if !bytes.Equal(existing, data) {
+			err := errors.New("its contents differ")
+			if merge := options.MergeByName[name]; merge != nil {
+				missing[path], err = merge(existing, data)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s contradicts the backup's: %w; move it away, or pass another --dir", path, err)
+			}
 		}
 	}
 	return missing, nil

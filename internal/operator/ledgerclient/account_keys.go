@@ -99,18 +99,36 @@ func (c *Client) ListHeldAccounts(ctx context.Context) (accountset.Set, error) {
 	return derived, nil
 }
 
+// ListReplacedAccounts returns the accounts whose keys a block has replaced. It needs a node that reaches a quorum.
+func (c *Client) ListReplacedAccounts(ctx context.Context) (accountset.Set, error) {
+	reader, err := c.openReader(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := reader.ListAccountChanges(ctx, client.AccountChangeFilter{Kind: client.KindSetKey})
+	return collectChangedAccounts(changes), err
+}
+
 func listReplacedAccounts(ctx context.Context, node *client.Client) (accountset.Set, error) {
 	ctx, _, cancel := withIdleTimeout(ctx)
 	defer cancel()
-	var accounts []uint32
+	var changes []client.AccountChange
 	for change, err := range node.ListAccountChanges(ctx, client.AccountChangeFilter{Kind: client.KindSetKey}) {
 		if err != nil {
 			return nil, err
 		}
+		changes = append(changes, change)
+	}
+	return collectChangedAccounts(changes), nil
+}
+
+func collectChangedAccounts(changes []client.AccountChange) accountset.Set {
+	var accounts []uint32
+	for _, change := range changes {
 		accounts = append(accounts, change.To)
 	}
 	slices.Sort(accounts)
-	return accountset.Collect(slices.Values(slices.Compact(accounts))), nil
+	return accountset.Collect(slices.Values(slices.Compact(accounts)))
 }
 
 // findEarlierChange returns the Receipt of an accepted account change that has had the effect of change, or nil.
