@@ -62,7 +62,7 @@ func (t *tracker) checkGroup(group *rowGroup) {
 // have all ended. Only a group's first row can be expected to be accepted.
 func (t *tracker) hasLostNonce(group *rowGroup) bool {
 	first := group.first
-	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict {
+	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict && first.Reason != client.ReasonNonceExpired {
 		return false
 	} else if winner, _, err := chain.ParseID(first.WinnerID, t.genesisHash); err == nil {
 		// In a resumed run, a later row may have won that is not in flight yet.

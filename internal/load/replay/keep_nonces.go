@@ -54,12 +54,13 @@ func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *t
 	return uses, nil
 }
 
-// listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and those that another
-// command has closed, so that their rows are reported as lost.
+// listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and those that have
+// expired or that another command has closed or chosen, so that their rows are reported as lost.
 func (uses nonceUses) listUnpaid() map[uint32][]uint64 {
 	unpaid := map[uint32][]uint64{}
 	for key, use := range uses {
-		if use.State == ledgerclient.NonceUnused || use.IsClosed() && !use.isRow {
+		isTaken := !use.isRow && (use.IsClosed() || ledgerclient.IsCommandReference(use.Reference))
+		if use.State == ledgerclient.NonceUnused || use.State == ledgerclient.NonceExpired || isTaken {
 			unpaid[key.Account] = append(unpaid[key.Account], key.Nonce)
 		}
 	}

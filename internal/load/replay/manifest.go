@@ -19,10 +19,11 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
-const manifestVersion = 1
+// manifestVersion is that of new manifests. Under version 1, a row without a nonce gets its sender's next one even with KeepNonces.
+const manifestVersion = 2
 
 // manifest has everything besides the trace that determines a replay's transfers and their expected outcomes.
-// It is synced before the first send and never changed, so every run from it signs the same bytes.
+// It is synced before the first send, and only extendFile changes it, so every run from it signs the same bytes.
 type manifest struct {
 	Version     int        `json:"version"`
 	GenesisHash chain.Hash `json:"genesis_hash"`
@@ -32,6 +33,8 @@ type manifest struct {
 	TraceHash chain.Hash `json:"trace_sha256"`
 	// RowCount is the number of the trace's rows within Options.Duration. A resumed run may have another, since no row depends on later ones.
 	RowCount uint64 `json:"rows"`
+	// ExtendedRowCount is the greatest such number of a resumed run.
+	ExtendedRowCount uint64 `json:"extended_rows,omitempty"`
 
 	Rate        float64 `json:"rate"`
 	DoubleSpend float64 `json:"double_spend"`
@@ -80,8 +83,8 @@ func readManifest(path string) (*manifest, error) {
 	m := &manifest{}
 	if err := json.Unmarshal(file.Manifest, m); err != nil {
 		return nil, fmt.Errorf("--resume %s: %w", path, err)
-	} else if m.Version != manifestVersion {
-		return nil, fmt.Errorf("--resume %s has format version %d, expected %d", path, m.Version, manifestVersion)
+	} else if m.Version < 1 || m.Version > manifestVersion {
+		return nil, fmt.Errorf("--resume %s has format version %d, expected 1 to %d", path, m.Version, manifestVersion)
 	}
 	return m, nil
 }
@@ -100,16 +103,45 @@ func checkManifestIsNew(path string) error {
 
 // createFile writes and syncs the file at path, which must not exist.
 func (m *manifest) createFile(ctx context.Context, path string) error {
-	contents, contentsErr := json.Marshal(m)
-	data, fileErr := json.Marshal(manifestFile{chain.ComputeHash(contents), contents})
-	if err := errors.Join(contentsErr, fileErr, vfs.OS{}.MakeDirectory(filepath.Dir(path))); err != nil {
+	if err := (vfs.OS{}).MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return statefile.RunDirectoryLocked(ctx, vfs.OS{}, filepath.Dir(path), func() error {
 		if err := checkManifestIsNew(path); err != nil {
 			return err
 		}
-		return statefile.Write(vfs.OS{}, path, data)
+		return m.writeFile(path)
+	})
+}
+
+func (m *manifest) writeFile(path string) error {
+	contents, contentsErr := json.Marshal(m)
+	data, fileErr := json.Marshal(manifestFile{chain.ComputeHash(contents), contents})
+	if err := errors.Join(contentsErr, fileErr); err != nil {
+		return err
+	}
+	return statefile.Write(vfs.OS{}, path, data)
+}
+
+// countRows returns the number of the trace's rows that some run has scheduled.
+func (m *manifest) countRows() uint64 { return max(m.RowCount, m.ExtendedRowCount) }
+
+// extendFile records a longer schedule or an added Options.Ordered in m and in its file at path, so that a resume without flags finishes this run.
+func (m *manifest) extendFile(ctx context.Context, path string, rowCount uint64, isOrdered bool) error {
+	if rowCount <= m.countRows() && (m.Ordered || !isOrdered) {
+		return nil
+	}
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return statefile.RunDirectoryLocked(ctx, vfs.OS{}, filepath.Dir(path), func() error {
+		stored, err := readManifest(path) // A concurrent run may have extended it.
+		if err != nil {
+			return err
+		}
+		m.ExtendedRowCount, m.Ordered = max(stored.countRows(), rowCount), stored.Ordered || isOrdered
+		return m.writeFile(path)
 	})
 }
 
@@ -128,6 +160,7 @@ func (m *manifest) mergeOptions(options Options) (Options, error) {
 	}
 	options.TracePath, options.Rate = cmp.Or(options.TracePath, m.TracePath), cmp.Or(options.Rate, m.Rate)
 	options.KeepNonces, options.DoubleSpend, options.Seed = m.KeepNonces, m.DoubleSpend, m.Seed
+	options.usesAdjacentNonces = m.Version == 1
 	options.Ordered, options.FromSites = options.Ordered || m.Ordered, options.FromSites || m.FromSites
 	return options, options.Validate()
 }

@@ -56,7 +56,7 @@ func (r *run) getReplayID() uint64 {
 
 // recordFinished reverses recordUnfinished once every row of the manifest has its answer.
 func (r *run) recordFinished(ctx context.Context, summary *Summary) {
-	if r.isRecordedAsUnfinished && r.loadErr == nil && !r.wasCutShort && summary.Pending == 0 && summary.Submitted >= r.manifest.RowCount {
+	if r.isRecordedAsUnfinished && r.loadErr == nil && !r.wasCutShort && summary.Pending == 0 && summary.Submitted >= r.manifest.countRows() {
 		// A record that stays only makes the other kind of replay ask for a resume of this one.
 		_, _, _ = r.ledger.ExchangeReplays(context.WithoutCancel(ctx), ledgerclient.UnfinishedReplay{ID: r.getReplayID()})
 	}

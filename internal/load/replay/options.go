@@ -92,6 +92,8 @@ type Options struct {
 	// ReportProgress, unless nil, receives a line every few seconds, from several goroutines.
 	ReportProgress func(format string, arguments ...any)
 
+	// usesAdjacentNonces resumes a manifest of version 1.
+	usesAdjacentNonces bool
 	// maxAnsweredPendingOverride, unless 0, replaces maxAnsweredPending in tests.
 	maxAnsweredPendingOverride int
 }

@@ -19,7 +19,7 @@ func TestGateGivesSequentialOutcomesInAnyOrder(t *testing.T) {
 		balances, random := rapid.SliceOfN(rapid.Uint64Range(0, 20), 4, 4).Draw(t, "balances"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		model, network := newSequentialModel(balances, make([]uint64, 4)), newSequentialModel(balances, make([]uint64, 4))
 		var sent, executed []*trackedRow
-		gate := newDependencyGate(balances, func(row *trackedRow) { sent = append(sent, row) })
+		gate := newDependencyGate(balances, func() bool { return false }, func(row *trackedRow) { sent = append(sent, row) })
 		takeRandom := func(rows *[]*trackedRow) *trackedRow {
 			random.Shuffle(len(*rows), func(i, j int) { (*rows)[i], (*rows)[j] = (*rows)[j], (*rows)[i] })
 			row := (*rows)[0]

@@ -47,7 +47,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	}
 	table, maxRowCount := current, source.RowCount
 	if r.isResumed() {
-		table, maxRowCount = r.manifest.buildAccountTable(accounts), r.manifest.RowCount
+		table, maxRowCount = r.manifest.buildAccountTable(accounts), r.manifest.countRows()
 	}
 	var uses nonceUses
 	if r.options.KeepNonces {
@@ -78,6 +78,8 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if r.isResumed() {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
+		} else if err := r.manifest.extendFile(ctx, r.options.ResumePath, recorded.rowCount, r.options.Ordered); err != nil {
+			return fmt.Errorf("--resume: nothing was sent: record the added rows or --ordered in the manifest: %w", err)
 		}
 	}
 	r.load = recorded

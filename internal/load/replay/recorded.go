@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +28,8 @@ type recordedLoad struct {
 	accounts []uint32
 	// firstNonces, indexed by account, are for the first row of a sender whose nonces are replaced. The others follow without a gap.
 	firstNonces []uint64
-	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones.
+	// nextNonces, indexed by account, are given to the other senders' rows without a nonce. They lie above the kept ones and, with
+	// Options.KeepNonces, in a range that the kept nonces of later traces do not reach by counting.
 	nextNonces []uint64
 	model      *sequentialModel
 	// rowCount is the number of the trace's rows in the schedule.
@@ -72,6 +74,9 @@ func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 	if !needsShift && sender.ImplicitCount == 0 {
 		return nil
 	}
+	if l.options.KeepNonces && !l.options.usesAdjacentNonces {
+		return l.assignSeparateNonces(account, sender)
+	}
 	next, err := ledgerclient.FindFirstNonce(l.nextNonces[account])
 	if err != nil {
 		return err
@@ -93,6 +98,18 @@ func (l *recordedLoad) assignNonces(account int, sender trace.Sender) error {
 	}
 	l.nextNonces[account] = next
 	return nil
+}
+
+// assignSeparateNonces sets the first nonce for the rows of account that have none, while its other rows keep theirs.
+func (l *recordedLoad) assignSeparateNonces(account int, sender trace.Sender) (err error) {
+	next := l.nextNonces[account]
+	if sender.HasNonces {
+		next = max(next, min(sender.HighestNonce, math.MaxUint64-1)+1)
+	}
+	if l.nextNonces[account], err = ledgerclient.FindSeparateNonce(next); !sender.HasNonces {
+		l.model.nextNonces[account] = l.nextNonces[account]
+	}
+	return err
 }
 
 // getDueTime returns the scheduled time of a row with traceTime, at position in order of time.

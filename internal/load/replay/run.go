@@ -303,6 +303,9 @@ func (r *run) buildSummary(ctx context.Context) *Summary {
 		r.addWarning("%d overdrafts were replaced by nonce conflicts, because no funded account was idle; use more accounts",
 			generated.substitutionCount)
 	}
+	if !r.options.Ordered || r.ledger.HasSeenOwnRules() { // Nothing promises or predicts those outcomes.
+		summary.unexpectedCount = 0
+	}
 	if summary.Reordered > 0 && !r.options.Ordered {
 		r.addWarning("%d payments were rejected only because they overtook the rows that fund them; pass --ordered to hold such rows", summary.Reordered)
 	}

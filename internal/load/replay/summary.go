@@ -87,6 +87,8 @@ type Summary struct {
 	equalWinnerCount uint64
 	// replacedKeyCount counts those of Pending that were refused with client.CodeKeyReplaced.
 	replacedKeyCount uint64
+	// unexpectedCount counts the rows of an ordered replay that were funded or unfunded against the trace's order.
+	unexpectedCount uint64
 	// Unverified counts the payments of a resumed run that are pruned, so that another client may have used their nonce.
 	Unverified uint64 `json:"unverified,omitempty"`
 	// HeldMs covers the rows whose scheduled time Options.Ordered moved.
@@ -142,10 +144,13 @@ func (s *Summary) Check() error {
 		failures = append(failures, fmt.Errorf("%d of %d transfers are still pending; see `snownet status`, or raise --drain-timeout", s.Pending-s.replacedKeyCount, s.Submitted))
 	}
 	if s.LostNonces > 0 {
-		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another command or client used their nonces; --results lists them with the reason nonce_conflict", s.LostNonces))
+		failures = append(failures, fmt.Errorf("%d payments of the trace were not made, because another command or client used their nonces or let them expire; --results lists them with the reason nonce_conflict or nonce_expired", s.LostNonces))
 	}
 	if s.equalWinnerCount > 0 {
 		failures = append(failures, fmt.Errorf("%d of them lost to a transfer with the same receiver and amount; if another replay of these rows sent it, replaying them pays twice", s.equalWinnerCount))
+	}
+	if s.unexpectedCount > 0 {
+		failures = append(failures, fmt.Errorf("%d rows did not get the outcome of the trace's order despite --ordered, since other transfers changed their senders' balances; `snownet reconcile` lists them", s.unexpectedCount))
 	}
 	checkLimit := func(name string, latency Latency) {
 		if s.MaxP99Ms > 0 && (latency.P99 == nil || *latency.P99 > s.MaxP99Ms) {

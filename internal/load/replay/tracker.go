@@ -238,6 +238,11 @@ func (t *tracker) endRow(row *trackedRow) {
 		t.summary.Unverified++
 	}
 
+	if expected := row.Expected.Outcome; expected == results.ExpectAccepted && row.Reason == client.ReasonInsufficientFunds ||
+		expected == results.ExpectInsufficientFunds && row.Status == results.Accepted {
+		t.summary.unexpectedCount++
+	}
+
 	group := row.group
 	row.group = nil
 	if row.Group != 0 && !wasDecided {

@@ -82,6 +82,8 @@ type Client struct {
 	// discovered is nil until DiscoverNodes has succeeded.
 	discovered atomic.Pointer[discovery]
 	positions  answerPositions
+	// hasSeenOwnRules is set by any probe.
+	hasSeenOwnRules atomic.Bool
 	// givenKey, unless it is nil, signs for givenAccount.
 	givenKey     ed25519.PrivateKey
 	givenAccount uint32

@@ -70,6 +70,9 @@ var errNoncesExhausted = errors.New("the account has used a nonce too close to 2
 // FindFirstNonce returns the lowest nonce for a load that is at least nextNonce.
 func FindFirstNonce(nextNonce uint64) (uint64, error) { return findNonceInRange(nextNonce, 0) }
 
+// FindSeparateNonce returns the lowest nonce that is at least nextNonce, for a transfer whose account's other nonces are not the command's to choose.
+func FindSeparateNonce(nextNonce uint64) (uint64, error) { return findNonceInRange(nextNonce, 1) }
+
 func findNonceInRange(nextNonce, parity uint64) (uint64, error) {
 	if nextNonce > maxFirstNonce {
 		return 0, errNoncesExhausted

@@ -164,9 +164,14 @@ func (c *Client) probeNode(ctx context.Context, endpoint client.Endpoint) probed
 		node.err = fmt.Errorf("%s: %w", endpoint.Name, node.err)
 	case node.status.Health == client.HealthCatchingUp || node.status.Health == client.HealthDiverged:
 		node.err = fmt.Errorf("%s is %s", endpoint.Name, node.status.Health)
+	case node.status.Rules != nil && chain.RuleVersion(max(node.status.Rules.InForce, node.status.Rules.Requested)) > chain.Rules2:
+		c.hasSeenOwnRules.Store(true)
 	}
 	return node
 }
+
+// HasSeenOwnRules reports whether a node has told c that a rule version above chain.Rules2 is in force or requested.
+func (c *Client) HasSeenOwnRules() bool { return c.hasSeenOwnRules.Load() }
 
 // readWithFailover calls read on one node after another, starting at nodeIndex, until it succeeds.
 // An answer that is still arriving gets readTimeout, in case only that node's link is slow, and

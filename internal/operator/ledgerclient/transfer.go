@@ -130,7 +130,7 @@ func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
 		return 0, err
 	}
 	if l.IsShared || account.NextNonce > maxFirstNonce {
-		if account.NextNonce, err = findNonceInRange(account.NextNonce, 1); err != nil {
+		if account.NextNonce, err = FindSeparateNonce(account.NextNonce); err != nil {
 			return 0, fmt.Errorf("account %d: %w; pass --nonce", index, err)
 		}
 	}
