@@ -63,7 +63,7 @@ func addCustomerAccounts(ctx context.Context, files vfs.FileSystem, directory st
 }
 
 // ExchangeCustomerAccounts adds named, the accounts in this directory's customers.json, to the set that the directory and
-// the agents store, and returns that set. It leaves out an agent that does not answer.
+// the agents store, and returns that set. It leaves out an agent that is down.
 func (c *Client) ExchangeCustomerAccounts(ctx context.Context, named accountset.Set) (accountset.Set, error) {
 	directory := filepath.Join(c.network.GetDirectory(), host.GenesisDirectoryName)
 	known, knownErr := addCustomerAccounts(ctx, c.network.GetEnvironment().Files, directory, customerAccounts{c.Genesis.Hash, named})
@@ -71,9 +71,10 @@ func (c *Client) ExchangeCustomerAccounts(ctx context.Context, named accountset.
 	if err := errors.Join(knownErr, hostsErr); err != nil {
 		return nil, err
 	}
-	for _, response := range callHosts(ctx, c, selectLeaseHosts(records), CustomerAccountsTask, known) {
+	responses, callErr := callHosts(ctx, c, selectLeaseHosts(records), CustomerAccountsTask, known)
+	for _, response := range responses {
 		known.Accounts = known.Accounts.Union(response.Accounts)
 	}
 	known, err := addCustomerAccounts(ctx, c.network.GetEnvironment().Files, directory, known)
-	return known.Accounts, err
+	return known.Accounts, errors.Join(callErr, err)
 }

@@ -54,6 +54,8 @@ type conflicts struct {
 	SharedIDs []string `json:"shared_ids,omitempty"`
 	// IsShared is set if the holder of one of those is proven to run.
 	IsShared bool `json:"is_shared,omitempty"`
+	// IsRenewed answers leaseRequest.RenewedID.
+	IsRenewed bool `json:"is_renewed,omitempty"`
 }
 
 func (c *conflicts) addLease(live, requested leaseRecord, isHolderRunning bool) {

@@ -17,13 +17,12 @@ import (
 )
 
 // Operators with different directories share only the hosts, so a few agents in each site keep the
-// live leases in memory. Any agent that answers can refuse a lease. One that does not answer is
+// live leases in memory. Any agent that answers can refuse a lease. One that is down is
 // left out, so that a load can start during a fault.
 const (
 	// leaseTaskName carries the version of leaseRequest and conflicts.
 	leaseTaskName     = "account-lease-v1"
 	leaseHostsPerSite = 2
-	leaseCallTimeout  = 1500 * time.Millisecond
 	// An agent forgets a lease after hostLeaseExpiry without a renewal, and a restarted agent
 	// learns of it at the next one.
 	hostLeaseRenewalInterval = time.Second
@@ -35,6 +34,8 @@ const (
 type leaseRequest struct {
 	// ReleasedIDs are removed first.
 	ReleasedIDs []string `json:"released_ids,omitempty"`
+	// RenewedID, unless it is empty, renews a lease that the agent has, without the cost of its accounts.
+	RenewedID string `json:"renewed_id,omitempty"`
 	// Lease, unless nil, is renewed, or added if it has a fixed nonce or no other lease excludes it.
 	Lease *leaseRecord `json:"lease,omitempty"`
 }
@@ -56,6 +57,10 @@ func NewLeaseTask() host.AnyTask {
 		maps.DeleteFunc(leases, func(id string, lease hostLease) bool {
 			return time.Since(lease.renewedAt) > hostLeaseExpiry || slices.Contains(request.ReleasedIDs, id)
 		})
+		if renewed, exists := leases[request.RenewedID]; exists {
+			renewed.renewedAt = time.Now()
+			leases[request.RenewedID], found.IsRenewed = renewed, true
+		}
 		if request.Lease == nil {
 			return found, nil
 		}
@@ -99,26 +104,35 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 		request.ReleasedIDs = append(request.ReleasedIDs, other.record.ID)
 	}
 	ctx = context.WithoutCancel(ctx)
-	for _, found := range l.client.callLeaseHosts(ctx, addresses, request) {
+	responses, err := l.client.callLeaseHosts(ctx, addresses, request)
+	if err != nil {
+		err = busyError{err}
+	}
+	for _, found := range slices.DeleteFunc(responses, func(found *conflicts) bool { return found == nil }) {
 		l.Blocker, l.IsShared = cmp.Or(l.Blocker, found.Blocker), l.IsShared || found.IsShared
 		l.SharedIDs = append(l.SharedIDs, found.SharedIDs...)
 	}
 	if l.releaseOnHosts != nil {
-		return nil
+		return err
 	}
 	renewalCtx, stopRenewal := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		for clock.Sleep(renewalCtx, hostLeaseRenewalInterval) {
-			l.client.callLeaseHosts(ctx, addresses, request)
-		}
-	})
+	for _, address := range addresses {
+		renewal.Go(func() {
+			for clock.Sleep(renewalCtx, hostLeaseRenewalInterval) {
+				// After a failure, the next renewal tries again.
+				if found, _ := l.client.callLeaseHosts(ctx, []string{address}, leaseRequest{RenewedID: l.record.ID}); found[0] != nil && !found[0].IsRenewed {
+					_, _ = l.client.callLeaseHosts(ctx, []string{address}, request)
+				}
+			}
+		})
+	}
 	l.releaseOnHosts = func() {
 		stopRenewal()
 		renewal.Wait()
-		l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}})
+		_, _ = l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}}) // After a failure, the lease expires.
 	}
-	return nil
+	return err
 }
 
 // announceOnHosts registers l with the agents in the background, until it is released.
@@ -149,28 +163,11 @@ func (l *Lease) renewOnHost(ctx context.Context, address string) {
 		}
 	})
 	for isHeld := true; isHeld; isHeld = clock.Sleep(ctx, hostLeaseRenewalInterval) {
-		l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{Lease: &l.record})
+		_, _ = l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{Lease: &l.record})
 	}
-	l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{ReleasedIDs: []string{l.record.ID}})
+	_, _ = l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{ReleasedIDs: []string{l.record.ID}})
 }
 
-func (c *Client) callLeaseHosts(ctx context.Context, addresses []string, request leaseRequest) []conflicts {
-	return callHosts(ctx, c, addresses, leaseTask{Name: leaseTaskName}, request)
-}
-
-// callHosts returns one response for each address. That of a host which failed is empty.
-func callHosts[Request, Response any](ctx context.Context, c *Client, addresses []string, task host.Task[Request, Response], request Request) []Response {
-	ctx, cancel := context.WithTimeout(ctx, leaseCallTimeout)
-	defer cancel()
-	responses := make([]Response, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() {
-			if target, err := c.network.ConnectHost(address); err == nil {
-				responses[index], _ = task.Call(ctx, target, request)
-			}
-		})
-	}
-	calls.Wait()
-	return responses
+func (c *Client) callLeaseHosts(ctx context.Context, addresses []string, request leaseRequest) ([]*conflicts, error) {
+	return callHosts(ctx, c, addresses, host.Task[leaseRequest, *conflicts]{Name: leaseTaskName}, request)
 }

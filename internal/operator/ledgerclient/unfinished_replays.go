@@ -91,7 +91,8 @@ func (c *Client) ExchangeReplays(ctx context.Context, replay UnfinishedReplay) (
 			addresses = append(addresses, record.Address)
 		}
 	}
-	for index, stored := range callHosts(ctx, c, addresses, UnfinishedReplaysTask, request) {
+	responses, _ := callHosts(ctx, c, addresses, UnfinishedReplaysTask, request) // A slow agent counts among silentHosts.
+	for index, stored := range responses {
 		if stored != nil {
 			replays = append(replays, stored.Replays...)
 		} else if index < leaseHostCount {
