@@ -58,6 +58,7 @@ type fakeNetwork struct {
 	nodes  []*fakeNode
 	ledger *ledger.Ledger
 	height uint64
+	epoch  uint32
 	pool   []chain.Transfer
 	// blocks is indexed by height.
 	blocks map[uint64]chain.ExecutedBlock
@@ -89,6 +90,7 @@ func startFakeNetwork(tb testing.TB, nodeCount, accountCount int, balance uint64
 	require.NoError(tb, err)
 	n.ledger, n.keys, n.format = ledger.New(n.accounts), keytable.New(n.genesis), chain.CurrentFormat
 	n.blocks[1] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: 1}, nil, nil)}
+	n.headID = n.blocks[1].ID
 	for range nodeCount {
 		n.addNode()
 	}
@@ -120,7 +122,7 @@ func (n *fakeNetwork) addNode() {
 	node.server = api.NewServer(api.Config{
 		Name: node.record.Name, Genesis: n.genesis, Accounts: n.accounts, Verifier: signature.NewVerifier(n.genesis.Hash, n.accounts), Backend: node,
 	})
-	node.server.PublishState(api.State{AcceptedHeight: n.height, BlockID: n.headID, Health: client.HealthServing, ServesReads: true, IsConfirmed: true})
+	node.server.PublishState(api.State{AcceptedHeight: n.height, BlockID: n.headID, Epoch: n.epoch, Health: client.HealthServing, ServesReads: true, IsConfirmed: true})
 	node.stop = n.runUntilCleanup(func(ctx context.Context) {
 		_ = node.server.Serve(ctx, listener)
 		node.hasExited.Store(true)
@@ -145,7 +147,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	n.height++
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
 	outcomes, _ := n.ledger.Apply(block)
-	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: chain.Rules1, Height: n.height}, nil, block), Outcomes: outcomes}
+	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: chain.Rules1, Height: n.height, Epoch: n.epoch}, nil, block), Outcomes: outcomes}
 	n.headID = n.blocks[n.height].ID
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {
@@ -156,7 +158,7 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 			uses[index] = chain.NonceUse{Payment: transfer.Payment, Height: n.height, Outcome: chain.Accepted}
 		}
 	}
-	state := api.State{AcceptedHeight: n.height, BlockID: n.headID, Health: client.HealthServing, ServesReads: true, IsConfirmed: true}
+	state := api.State{AcceptedHeight: n.height, BlockID: n.headID, Epoch: n.epoch, Health: client.HealthServing, ServesReads: true, IsConfirmed: true}
 	n.mutex.Unlock()
 	for _, node := range nodes {
 		node.server.PublishState(state)
@@ -276,7 +278,10 @@ func (n *fakeNode) CountUndecidedKeys(uint32) int { return 0 }
 func (n *fakeNode) GetStatus() client.Status {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return client.Status{Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height, Bottleneck: n.bottleneck}
+	return client.Status{
+		Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height, Bottleneck: n.bottleneck, Epoch: new(n.epoch),
+		ChainView: client.ChainView{Position: client.Position{Height: n.height, BlockID: n.headID.String(), Epoch: n.epoch}},
+	}
 }
 
 func (n *fakeNode) DescribePending(payments []chain.Payment) []api.PendingState {
@@ -393,8 +398,10 @@ func requireEqual[T comparable](t fatalReporter, name string, actual, expected T
 	}
 }
 
-// CheckAncestry proves every position, since the network has one chain.
-func (n *fakeNode) CheckAncestry(context.Context, uint64, chain.Hash) (ancestry.Verdict, error) {
+func (n *fakeNode) CheckAncestry(_ context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error) {
+	if block, _ := n.ReadBlock(height); block.ID != blockID {
+		return ancestry.Fork, nil
+	}
 	return ancestry.Ancestor, nil
 }
 

@@ -148,13 +148,13 @@ func TestNonceShiftRefusesOverflow(t *testing.T) {
 	_, err = newRecordedLoad(Options{}, opened, ledgerclient.AccountTable{NextNonces: []uint64{math.MaxUint64 - 1, 0}})
 	requireErrorContains(t, err, "--keep-nonces")
 	_, err = newRecordedLoad(Options{KeepNonces: true}, opened, ledgerclient.AccountTable{NextNonces: []uint64{1, 0}})
-	requireErrorContains(t, err, "leaves no room")
+	requireErrorContains(t, err, "too close to 2^64-1")
 }
 
 func TestSparseNoncesLeaveNoGapAndKeepTheirConflicts(t *testing.T) {
 	opened, err := trace.Open(t.Context(), writeTrace(t, "from,to,amount,nonce\n0,1,1,10\n0,1,1,90\n0,1,2,10\n0,1,1,50\n0,1,1,\n"), 2, nil)
 	require.NoError(t, err)
-	for keepsNonces, expected := range map[bool][]uint64{false: {3, 4, 3, 5, 6}, true: {10, 90, 10, 50, 91}} {
+	for keepsNonces, expected := range map[bool][]uint64{false: {3, 4, 3, 5, 6}, true: {10, 90, 10, 50, 1 << 32}} {
 		source, err := newRecordedLoad(Options{KeepNonces: keepsNonces}, opened, ledgerclient.AccountTable{Balances: []uint64{9, 0}, NextNonces: []uint64{3, 0}})
 		require.NoError(t, err)
 		var nonces []uint64

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -11,15 +12,31 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/load/results"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
+
+const feeAccount = 4
+
+// executeWithFee is executePayment under rules that pay fee to feeAccount.
+func (m *sequentialModel) executeWithFee(payment chain.Payment, fee uint64) results.ExpectedOutcome {
+	payment.Amount += fee
+	outcome := m.executePayment(payment).Outcome
+	if outcome == results.ExpectAccepted {
+		m.balances[payment.To] -= fee
+		m.balances[feeAccount] += fee
+	}
+	return outcome
+}
 
 // TestGateGivesSequentialOutcomesInAnyOrder executes the sent rows in a random order, and answers them later still.
 func TestGateGivesSequentialOutcomesInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		balances, random := rapid.SliceOfN(rapid.Uint64Range(0, 20), 4, 4).Draw(t, "balances"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		model, network := newSequentialModel(balances, make([]uint64, 4)), newSequentialModel(balances, make([]uint64, 4))
+		balances, random := append(rapid.SliceOfN(rapid.Uint64Range(0, 20), 4, 4).Draw(t, "balances"), 0), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		model, network := newSequentialModel(balances, make([]uint64, feeAccount+1)), newSequentialModel(balances, make([]uint64, feeAccount+1))
+		fee, sequential := rapid.Uint64Range(0, 3).Draw(t, "fee"), newSequentialModel(balances, make([]uint64, feeAccount+1))
+		outcomes := map[*trackedRow]results.ExpectedOutcome{}
 		var sent, executed []*trackedRow
-		gate := newDependencyGate(balances, func() bool { return false }, func(row *trackedRow) { sent = append(sent, row) })
+		gate := newDependencyGate(balances, func() bool { return fee > 0 }, func(row *trackedRow) { sent = append(sent, row) })
 		takeRandom := func(rows *[]*trackedRow) *trackedRow {
 			random.Shuffle(len(*rows), func(i, j int) { (*rows)[i], (*rows)[j] = (*rows)[j], (*rows)[i] })
 			row := (*rows)[0]
@@ -33,16 +50,19 @@ func TestGateGivesSequentialOutcomesInAnyOrder(t *testing.T) {
 			case choice < 2 && plannedCount < rowCount:
 				row := &trackedRow{jobID: plannedCount}
 				row.Payment = chain.Payment{From: random.Uint32N(4), To: random.Uint32N(4), Amount: random.Uint64N(12), Nonce: random.Uint64N(40)}
-				row.Expected = model.executePayment(row.Payment)
+				if random.IntN(8) == 0 { // Only fees can fund this row.
+					row.From, row.Amount = feeAccount, row.Amount+1
+				}
+				row.Expected, outcomes[row] = model.executePayment(row.Payment), sequential.executeWithFee(row.Payment, fee)
 				gate.addRow(row)
 				plannedCount++
 			case choice == 2 && len(sent) > 0:
 				row := takeRandom(&sent)
-				require.Equal(t, row.Expected, network.executePayment(row.Payment), "row %d", row.jobID)
+				require.Equal(t, outcomes[row], network.executeWithFee(row.Payment, fee), "row %d", row.jobID)
 				executed = append(executed, row)
 			case choice == 3 && len(executed) > 0:
 				row := takeRandom(&executed)
-				if row.hasEnded, row.Status = true, results.Rejected; row.Expected.Outcome == results.ExpectAccepted {
+				if row.hasEnded, row.Status = true, results.Rejected; outcomes[row] == results.ExpectAccepted {
 					row.Status = results.Accepted
 				}
 				gate.endRow(row)
@@ -51,6 +71,20 @@ func TestGateGivesSequentialOutcomesInAnyOrder(t *testing.T) {
 		}
 		require.Empty(t, gate.accounts)
 	})
+}
+
+// The fee account has the amount of its row, and only the earlier row's fee lets it pay its own.
+func TestGateHoldsARowOfTheFeeAccountThatOnlyItsOwnFeeLeavesUnfunded(t *testing.T) {
+	balances, sentCount := []uint64{10, 0, 0, 0, feeAccount: 5}, 0
+	model, gate := newSequentialModel(balances, make([]uint64, len(balances))), newDependencyGate(balances, func() bool { return true }, func(*trackedRow) { sentCount++ })
+	for index, payment := range []chain.Payment{{To: 1, Amount: 5}, {From: feeAccount, To: 2, Amount: 5}} {
+		gate.addRow(&trackedRow{jobID: uint64(index), Row: results.Row{Payment: payment, Expected: model.executePayment(payment)}})
+	}
+	var violation error
+	if sentCount > 1 {
+		violation = errors.New("the row of the fee account was sent before the earlier row was answered")
+	}
+	knownissue.ExpectFailure(t, "ordered-replay-misses-fee-income", violation)
 }
 
 func TestOrderedReplayHoldsOnlyDependentRows(t *testing.T) {

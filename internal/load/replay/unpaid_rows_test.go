@@ -1,0 +1,61 @@
+package replay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+)
+
+func TestResumeWithoutFlagsFinishesAnExtendedReplay(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,\n200,2,3,100,\n200,3,4,200,\n"), Duration: cutDuration})
+	network.runLostReplay(Options{ResumePath: cut.ManifestPath, Duration: time.Hour, Ordered: true})
+	summary, _ := network.runLoad(t.Context(), Options{ResumePath: cut.ManifestPath})
+	require.Equal(t, Counts{Submitted: 3, Accepted: 3}, summary.Counts)
+	require.EqualValues(t, 1, summary.HeldMs.Count, "the rows that --ordered has held")
+}
+
+func TestRowWithoutANonceLeavesTheNextKeptNonceUnused(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	first := network.replayTrace(t.Context(), traceHeader+"0,0,1,1,0\n0,0,1,2,\n0,2,1,4,\n", Options{KeepNonces: true})
+	second := network.replayTrace(t.Context(), traceHeader+"0,0,1,8,1\n0,0,1,16,\n0,2,1,32,0\n", Options{KeepNonces: true})
+	require.EqualValues(t, 63, network.sumPaidAmounts())
+	require.Regexp(t, "^reconcile: 0 differences", network.reconcileResults(first, second).Format())
+}
+
+func TestManifestOfVersion1KeepsItsAdjacentNonces(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	first, firstRows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,7\n0,0,1,2,\n"), KeepNonces: true, usesAdjacentNonces: true})
+	require.EqualValues(t, 8, firstRows[1].Nonce)
+	removePositions(t, first.ManifestPath, writeTrace(t, ""))
+	resumed, _ := network.runLoad(t.Context(), Options{ResumePath: first.ManifestPath})
+	require.EqualValues(t, 2, resumed.AlreadyDecided)
+	require.EqualValues(t, 3, network.sumPaidAmounts())
+}
+
+func TestKeptNonceThatAnotherCommandChoseIsLost(t *testing.T) {
+	t.Parallel()
+	const contents = traceHeader + "0,0,1,5,0\n"
+	network := startFakeNetwork(t, 1, 10, 100)
+	_, err := openLedger(t, network).SendNewPayment(t.Context(), chain.Payment{To: 2, Amount: 1})
+	require.NoError(t, err)
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, contents), KeepNonces: true})
+	require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
+	require.Contains(t, network.reconcileResults(network.replayTrace(t.Context(), contents, Options{KeepNonces: true})).Format(), "it is absent")
+}
+
+func TestOrderedReplayFailsIfARowLosesItsFunds(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "from,to,amount\n0,1,100\n"), Ordered: true, ReportStart: func(time.Time) {
+		network.submitAsOtherClient(chain.Payment{To: 2, Amount: 1, Nonce: 1 << 32})
+		network.waitUntilUsed(1)
+	}})
+	require.ErrorContains(t, summary.Check(), "1 rows did not get the outcome of the trace's order")
+}
