@@ -96,8 +96,10 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 		options.ReportProgress = app.reportProgress
 		return app.runOnDirectory(command, 0, func(ctx context.Context, network *apply.Executor) error {
 			return customers.Update(ctx, network.GetDirectory(), func(mapping *customers.Mapping) error {
-				if err := limitNewCustomers(ctx, network, mapping); err != nil {
+				if err := limitNewCustomers(network, mapping); err != nil {
 					return err
+				} else if mapping.AccountCount > 0 {
+					excludeReplacedAccounts(ctx, network, mapping)
 				}
 				summary, err := trace.Import(ctx, options, mapping)
 				if err == nil && mapping.AccountCount > 0 {
@@ -115,7 +117,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 
 // limitNewCustomers tells mapping which accounts the network has, if it exists. A network with
 // individual opening balances and no names has customers whose accounts an import cannot know.
-func limitNewCustomers(ctx context.Context, network *apply.Executor, mapping *customers.Mapping) (err error) {
+func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err error) {
 	if mapping.ClientAccounts, err = network.GetClientAccounts(); errors.Is(err, spec.ErrNoNetwork) {
 		return nil
 	} else if err != nil {
@@ -131,16 +133,31 @@ func limitNewCustomers(ctx context.Context, network *apply.Executor, mapping *cu
 		return fmt.Errorf("the network has opening balances for customers, but %s lacks their names; "+
 			"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
 	}
-	ledger, err := ledgerclient.New(network)
-	listReplacedAccounts := sync.OnceValues(func() (accountset.Set, error) { return ledger.ListReplacedAccounts(ctx) })
+	mapping.IsTaken = func(account uint32) (bool, error) {
+		return hasOwnBalances && int(account) < len(balances) && balances[account] > 0, nil
+	}
+	return nil
+}
+
+// excludeReplacedAccounts extends mapping.IsTaken by the accounts whose keys were replaced. It asks the network only for a new customer.
+func excludeReplacedAccounts(ctx context.Context, network *apply.Executor, mapping *customers.Mapping) {
+	listReplacedAccounts := sync.OnceValues(func() (accountset.Set, error) {
+		ledger, err := ledgerclient.New(network)
+		if err != nil {
+			return nil, err
+		}
+		return ledger.ListReplacedAccounts(ctx)
+	})
+	isFunded := mapping.IsTaken
 	mapping.IsTaken = func(account uint32) (bool, error) {
 		replaced, err := listReplacedAccounts()
 		if err != nil {
 			return false, fmt.Errorf("a new customer needs an account whose key was never replaced, which only a running network can tell: %w", err)
+		} else if replaced.Contains(account) {
+			return true, nil
 		}
-		return replaced.Contains(account) || hasOwnBalances && int(account) < len(balances) && balances[account] > 0, nil
+		return isFunded(account)
 	}
-	return err
 }
 
 // exchangeCustomerAccounts keeps the generated load of every operator off named, and this directory's off theirs.
