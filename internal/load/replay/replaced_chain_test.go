@@ -104,7 +104,7 @@ func (d *paymentDays) replayNextDay() {
 	}
 	stem := writeTrace(d.t, export)
 	require.NoError(d.t, customers.Update(d.t.Context(), d.directory, func(mapping *customers.Mapping) error {
-		_, err := trace.Import(d.t.Context(), trace.ImportOptions{ExportPath: stem, TracePath: stem + ".trace", BalancesPath: stem + ".balances"}, mapping)
+		_, err := trace.Import(d.t.Context(), trace.ImportOptions{ExportPath: stem, TracePath: stem + ".trace", BalancesPath: stem + ".balances", Decimals: new(2)}, mapping)
 		return err
 	}))
 	saved, err := os.ReadFile(d.getMappingPath())
@@ -115,10 +115,14 @@ func (d *paymentDays) replayNextDay() {
 	require.NoError(d.t, summary.Check())
 }
 
-// loseBlocks replaces the chain from a random height on, as recover does, or restore in the same directory or in a new one.
+// loseBlocks replaces the chain after a random row, as recover does, or restore in the same directory or in a new one.
 func (d *paymentDays) loseBlocks() {
-	height := d.getHeight()
-	keptHeight, savedHeight := 1+d.random.Uint64N(height), uint64(0)
+	height, rowHeights := d.getHeight(), []uint64{1}
+	for _, use := range d.listUses() {
+		rowHeights = append(rowHeights, use.Height)
+	}
+	slices.Sort(rowHeights)
+	keptHeight, savedHeight := rowHeights[d.random.IntN(len(rowHeights))], uint64(0)
 	maps.DeleteFunc(d.savedMappings, func(from uint64, _ []byte) bool { return from >= keptHeight })
 	for from := range d.savedMappings {
 		savedHeight = max(savedHeight, from)
