@@ -73,8 +73,8 @@ type Header struct {
 	IntervalMs uint16
 	// UndecidedTransfers counts those of this block and of its ancestors that its proposer had not decided.
 	UndecidedTransfers uint32
-	// AvoidedRanks has the bit of each of the first ranks that the child's roles pass over for its load, and
-	// NextAvoidedRanks those of the term after the child's. Both are zero in Format0.
+	// AvoidedRanks has the bit of each of the first ranks that the child's roles pass over for its load or its
+	// demotion, and NextAvoidedRanks those of the term after the child's. Both are zero in Format0.
 	AvoidedRanks, NextAvoidedRanks uint32
 }
 

@@ -22,6 +22,7 @@ const (
 	maxSimulatedRate  = 200_000
 
 	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a degraded one"
+	verifyUsage     = "`mode` of the validators' signature checks: all or budgeted"
 	timingUsage     = "change a duration of the engine, as NAME=DURATION; an unknown NAME lists them all"
 )
 
@@ -51,7 +52,11 @@ func newSimCommand(app *application) *cobra.Command {
 	flags.BoolVar(&options.HasHypervisor, "steal", false, stealUsage)
 	flags.BoolVar(&options.ShortTerms, "short-terms", false, shortTermsUsage)
 	flags.StringSliceVar(&options.TimingSettings, "timing", nil, timingUsage)
+	flags.StringVar((*string)(&options.Verify), "verify", string(chain.VerifyBudgeted), verifyUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Verify.Validate(); err != nil {
+			return newUsageError("%w", err)
+		}
 		if *seedCount < 1 || options.MinNodes < 1 || options.MinNodes > options.MaxNodes || options.MaxNodes > maxSimulatedNodes {
 			return newUsageError("expected --seeds >= 1 and 1 <= --min-nodes <= --max-nodes <= %d", maxSimulatedNodes)
 		}

@@ -30,6 +30,7 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	flags.IntVar(&parameters.Proposers, "proposers", parameters.Proposers, "validators that race at every height")
 	flags.BoolVar(&parameters.ShortTerms, "short-terms", false, shortTermsUsage)
 	flags.StringSliceVar(&options.TimingSettings, "timing", nil, timingUsage)
+	flags.StringVar((*string)(&options.Verify), "verify", string(parameters.Verify), verifyUsage)
 	flags.Uint64Var(&options.Seed, "seed", 1, "the seed")
 	flags.IntVar(&options.NodeCount, "nodes", 300, "validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "per-machine", 4, "validators on each one-core machine")
@@ -50,7 +51,7 @@ func newSimLoadCommand(app *application) *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.Parameters = *parameters
 		_, timingErr := step.ParseTiming(options.TimingSettings)
-		if err := errors.Join(timingErr, parameters.Validate(), validateLoadOptions(&options)); err != nil {
+		if err := errors.Join(timingErr, parameters.Validate(), options.Verify.Validate(), validateLoadOptions(&options)); err != nil {
 			return newUsageError("%w", err)
 		}
 		ctx, cancel := app.applyTimeout(command, 0)

@@ -100,7 +100,7 @@ func New(config Config, state *execution.State) *Engine {
 	e.forwarder = forward.New(e.step, e.chain, e.peers, e.verifier)
 	e.membership = membership.New(e.step, e.chain, e.peers, e.gates)
 	e.proposer = propose.New(e.step, propose.Parts{
-		Chain: e.chain, Peers: e.peers, Gates: e.gates, Fetcher: e.fetcher, Forwarder: e.forwarder, Membership: e.membership,
+		Chain: e.chain, Peers: e.peers, Gates: e.gates, Fetcher: e.fetcher, Verifier: e.verifier, Forwarder: e.forwarder, Membership: e.membership,
 	})
 	return e
 }

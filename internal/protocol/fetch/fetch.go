@@ -103,7 +103,7 @@ func (f *Fetcher) ExpectsChild(parent *consensus.Node) bool {
 // isCutOff reports whether the proposer of partial was fenced so long ago that the chunks which had passed would be here.
 func (f *Fetcher) isCutOff(partial *partialBlock) bool {
 	demotion, _ := f.peers.FindDemotion(partial.proposer)
-	return f.peers.IsFenced(partial.proposer) && f.step.AwaitDeadline(max(demotion.At, partial.updatedAt)+f.peers.GetUsualRoundTrip()+f.step.Timing.TimeoutMargin)
+	return f.peers.RefusesBlocksFrom(partial.proposer) && f.step.AwaitDeadline(max(demotion.At, partial.updatedAt)+f.peers.GetUsualRoundTrip()+f.step.Timing.TimeoutMargin)
 }
 
 // getRelayGrace returns how long the relay may take. A fetch that overtakes a slow relay would double the bytes just
@@ -139,7 +139,7 @@ func (f *Fetcher) findMissing(id chain.Hash) *missingBlock {
 // NoteBranch fetches the blocks of a peer's answer that extend the root and that this node lacks.
 // isRelayed says that the relay may still bring them.
 func (f *Fetcher) NoteBranch(from chain.ValidatorID, branch *message.Branch, isRelayed bool) {
-	rootID, isFenced := f.chain.GetRoot().ID, f.peers.IsFenced(from)
+	rootID, isFenced := f.chain.GetRoot().ID, f.peers.RefusesBlocksFrom(from)
 	extendsRoot, parentID := branch.Parent == rootID, branch.Parent
 	for i := range branch.VoteStates {
 		voteState := &branch.VoteStates[i]
@@ -177,15 +177,32 @@ func (f *Fetcher) noteMissing(id, parentID chain.Hash, height uint64, source cha
 		f.missing = f.missing[:min(len(f.missing), maxMissingBlocks)]
 	}
 	missing.namedAt, missing.parentID = now, cmp.Or(parentID, missing.parentID)
-	if missing.source != 0 && f.peers.IsSlow(source) {
-		return
-	}
-	if isLocal := f.peers.IsLocal(source); isLocal || !missing.isSourceLocal || f.peers.IsSlow(missing.source) {
+	rank, currentRank := f.rankSource(source), f.rankSource(missing.source)
+	isLocal, isOverdue := f.peers.IsLocal(source), missing.requestCount > 1 && missing.requestedFrom == missing.source
+	if missing.source == 0 || isOverdue || rank < currentRank || rank == currentRank && (isLocal || !missing.isSourceLocal) {
 		missing.source, missing.isSourceLocal = source, isLocal
 	}
-	if missing.requestedFrom != source && f.peers.IsSlow(missing.requestedFrom) {
+	if missing.requestCount > 0 && rank < f.rankSource(missing.requestedFrom) {
 		missing.dueAt = now
 	}
+}
+
+// sourceRank orders the peers that hold a block. A request never waits for a peer while one of a lower rank has named the block.
+type sourceRank int
+
+const (
+	healthySource sourceRank = iota
+	slowSource
+	suspectedSource
+)
+
+func (f *Fetcher) rankSource(id chain.ValidatorID) sourceRank {
+	if slot, isMember := f.peers.GetRoster().FindSlot(id); isMember && !f.peers.IsHeard(slot) {
+		return suspectedSource
+	} else if f.peers.IsSlow(id) {
+		return slowSource
+	}
+	return healthySource
 }
 
 // Step sends the requests that are due, and reassigns the delegations that were not acknowledged.

@@ -216,3 +216,26 @@ func TestRefusedAssignmentMovesOnAtOnce(t *testing.T) {
 	require.NotEqual(t, first.To, v.Output.Messages[0].To)
 	require.False(t, v.Peers.IsResponsive(first.To))
 }
+
+// After repeated takeovers every peer that runs may be a demoted one.
+func TestRequestMovesFromAFailedPeerToADemotedOne(t *testing.T) {
+	const failedPeer, demotedPeer = 9, 2
+	for name, test := range map[string]struct{ liveCount, expectedRequestCount int }{"suspected": {8, 1}, "unsuspected": {9, 2}} {
+		t.Run(name, func(t *testing.T) {
+			v := parttest.NewWithID(t, 9, 1)
+			fetcher, block := fetch.New(v.Context, v.Chain, v.Peers), v.BuildBlock(v.Chain.GetRoot(), chain.Header{})
+			branch := &message.Branch{FromHeight: 1, Parent: block.Parent, VoteStates: []snow.VoteState{{Preferred: block.ID}}}
+			v.Peers.Demote(demotedPeer, peers.Unresponsive, 0)
+			v.PassTime(3*time.Second, test.liveCount)
+			fetcher.NoteBranch(failedPeer, branch, false)
+			var receivers []chain.ValidatorID
+			for endAt := v.Now + time.Second; v.Now < endAt && !slices.Contains(receivers, demotedPeer); v.Now += 10 * time.Millisecond {
+				fetcher.Step()
+				added, _ := v.PopPackets(message.KindFetch)
+				receivers = append(receivers, added...)
+				fetcher.NoteBranch(demotedPeer, branch, false)
+			}
+			require.Equal(t, append(slices.Repeat([]chain.ValidatorID{failedPeer}, test.expectedRequestCount), demotedPeer), receivers)
+		})
+	}
+}

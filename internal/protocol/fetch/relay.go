@@ -84,7 +84,7 @@ func (f *Fetcher) relayPiece(from chain.ValidatorID, prefix message.BlockPrefix,
 		// The others on this machine lack it too, and leave the first request to their gateway.
 		assignment.CoversMachine = assignment.CoversMachine || missing.isRelayed && f.step.Now >= f.catchingUpUntil && f.peers.GetTopology().IsGateway()
 	}
-	isFenced := from == p.header.Proposer && f.peers.IsFenced(from) && !p.header.Flags.Has(chain.FlagNotice) && missing == nil
+	isFenced := from == p.header.Proposer && f.peers.RefusesBlocksFrom(from) && !p.header.Flags.Has(chain.FlagNotice) && missing == nil
 	if !isFenced && f.isNewPiece(p) {
 		arrival := step.Arrival{Height: p.header.Height, BlockID: p.id, Tree: f.getRoute(p).Tree, From: from, IsFetched: missing != nil && missing.requestedFrom == from}
 		f.step.Output.Arrivals = append(f.step.Output.Arrivals, arrival)

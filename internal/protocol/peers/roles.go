@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/proposer"
+	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
 )
 
@@ -38,6 +39,8 @@ type Demotion struct {
 	At     time.Duration
 	// isFencing says that the proposer loses the rest of its term.
 	isFencing bool
+	// isSuperseded says that the headers state whether the proposer still ranks last.
+	isSuperseded bool
 }
 
 type roleState struct {
@@ -94,7 +97,7 @@ func (v *View) refreshRoles() {
 	if r.current.Proposers == nil || term != r.term {
 		v.findUnsuitable()
 	}
-	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitable, AvoidedRanks: avoidedRanks, HasIncumbentFailed: hasFailed}
+	previousRank, placement := r.current.Rank, proposer.Placement{GetMachine: v.GetMachine, IsUnsuitable: v.isUnsuitableCollector, AvoidedRanks: avoidedRanks, HasIncumbentFailed: hasFailed}
 	*r = roleState{term: term, nextTerm: nextTerm, incumbent: incumbent, hasIncumbentFailed: hasFailed, avoidedRanks: avoidedRanks, rosterFrom: rosterFrom}
 	r.current = proposer.AssignRoles(v.step.Genesis, v.roster, height, v.step.Self, incumbent, v.getStanding, placement)
 	if nextTerm != term {
@@ -118,14 +121,22 @@ func IsOnStandby(roles *proposer.Roles) bool {
 	return roles != nil && roles.Rank >= 0 && roles.Rank <= StandbyCount
 }
 
+// Backups that disagree on their order wait for each other, and then demote each other. Their lists of demotions differ
+// after any restart or lost notice. So the order follows from the tip's header, the suspicions, and only those
+// demotions that are too recent for that header. Racers need no common order.
 func (v *View) getStanding(slot roster.Slot) proposer.Standing {
 	if !v.live[slot] {
 		return proposer.Suspected
 	}
-	if _, isDemoted := v.demotions[v.GetID(slot)]; isDemoted {
+	if demotion, isDemoted := v.demotions[v.GetID(slot)]; isDemoted && !demotion.isSuperseded {
 		return proposer.Demoted
 	}
 	return proposer.Fit
+}
+
+func (v *View) isUnsuitableCollector(slot roster.Slot) bool {
+	_, isDemoted := v.demotions[v.GetID(slot)]
+	return isDemoted || v.isUnsuitable(slot)
 }
 
 // openRelayStreams opens the streams that the node needs if it becomes a proposer or a root, so
@@ -156,7 +167,7 @@ func (v *View) Demote(id chain.ValidatorID, fault Fault, height uint64) {
 	} else if fault == Silent {
 		fault = previous.Fault // A fenced proposer's blocks are dropped, so it also looks silent.
 	}
-	v.demotions[id], v.roles.isStale = Demotion{v.roster.GetMember(slot).Name, fault, height, v.step.Now, isFencing}, true
+	v.demotions[id], v.roles.isStale = Demotion{Name: v.roster.GetMember(slot).Name, Fault: fault, Height: height, At: v.step.Now, isFencing: isFencing}, true
 }
 
 // FindDemotion returns the demotion of id, if it is in force.
@@ -165,11 +176,27 @@ func (v *View) FindDemotion(id chain.ValidatorID) (Demotion, bool) {
 	return demotion, found
 }
 
-// IsFenced reports whether a notice has just demoted id. The node then takes no blocks from id itself, so
-// that those still on their way cannot race the backup's. That is no more than a delay, and so is safe.
+// IsFenced reports whether a notice has just demoted id.
 func (v *View) IsFenced(id chain.ValidatorID) bool {
 	demotion := v.demotions[id]
 	return demotion.isFencing && v.step.Now-demotion.At < v.step.Timing.FenceTime
+}
+
+// RefusesBlocksFrom reports whether the node takes no blocks from id itself, so that those of a fenced proposer cannot race
+// the backup's. That is no more than a delay, and so is safe. But a validator that has locked its own block votes for no
+// rival, so the fence holds only while the other live members are a quorum.
+func (v *View) RefusesBlocksFrom(id chain.ValidatorID) bool {
+	if !v.IsFenced(id) {
+		return false
+	}
+	span := v.GetSpan()
+	voterCount := span.LiveCount
+	for demotedID := range v.demotions {
+		if slot, isMember := v.roster.FindSlot(demotedID); isMember && v.IsFenced(demotedID) && v.live[slot] && v.roster.GetMember(slot).IsActive(span.From) {
+			voterCount--
+		}
+	}
+	return voterCount >= snow.GetQuorumSize(v.step.Parameters.Theta, span.Size)
 }
 
 // ListDemotions returns the demotions in force, oldest first.
@@ -178,6 +205,14 @@ func (v *View) ListDemotions() []Demotion {
 }
 
 func (v *View) expireDemotions() {
+	for id, demotion := range v.demotions {
+		// Within FenceTime, the tip may be a block that was proposed before the notice.
+		isOld := v.step.Now-demotion.At >= v.step.Timing.FenceTime && v.chain.GetRoot().Height > demotion.Height
+		if isOld && !demotion.isSuperseded && v.step.Parameters.Proposers == 1 {
+			demotion.isSuperseded = true
+			v.demotions[id], v.roles.isStale = demotion, true
+		}
+	}
 	maps.DeleteFunc(v.demotions, func(_ chain.ValidatorID, demotion Demotion) bool {
 		age := v.step.Now - demotion.At
 		isExpired := age > v.step.Timing.DemotionTime || demotion.Fault == Silent && age > v.step.Timing.SilentDemotionTime

@@ -13,7 +13,8 @@ import (
 
 // The proposer's role costs a machine a fifth of its core at the peak, so backups and successors should be the least loaded
 // of many candidates. Validators hear of loads at different times, and backups that disagree on their order propose rivals.
-// So the proposer judges the loads, and its header states the result. journal/busy-nodes.md has the measurements.
+// So the proposer judges the loads, and its header states the result and its demotions.
+// journal/busy-nodes.md has the measurements.
 const (
 	// The avoided ranks change only once in reviewInterval heights, since new backups cost handshakes. A term's
 	// last review precedes the heights in which the next one's candidates get ready.
@@ -26,6 +27,24 @@ const (
 
 // setAvoidedRanks sets the ranks that the roles for the child of header pass over.
 func (p *Proposer) setAvoidedRanks(header *chain.Header, parent *consensus.Node) {
+	p.setLoadedRanks(header, parent)
+	childHeight := parent.Height + 2
+	header.AvoidedRanks |= p.findDemotedRanks(childHeight)
+	header.NextAvoidedRanks |= p.findDemotedRanks(childHeight + proposer.GetTermLength(p.step.Parameters))
+}
+
+// findDemotedRanks returns the ranks, in the term of height, of the candidates that this node has demoted.
+func (p *Proposer) findDemotedRanks(height uint64) (ranks uint32) {
+	for rank, slot := range proposer.ListAvoidableRanks(p.step.Genesis, p.peers.GetRoster(), height) {
+		if _, isDemoted := p.peers.FindDemotion(p.peers.GetID(slot)); isDemoted {
+			ranks |= 1 << rank
+		}
+	}
+	return ranks
+}
+
+// setLoadedRanks copies the avoided ranks of parent to header, or reviews them. So a demotion may stay in them until the term ends.
+func (p *Proposer) setLoadedRanks(header *chain.Header, parent *consensus.Node) {
 	if p.peers.GetSpan().Size < minAvoidingRoster || p.step.Parameters.ShortTerms {
 		return
 	}

@@ -247,7 +247,16 @@ func (p *Proposer) getBlockDeadline() time.Duration {
 	if p.peers.HasMissedAck(p.detector.incumbent) {
 		return p.getBlockDueTime() + p.getAckTimeout()
 	}
-	return p.getBlockDueTime() + p.getDeliveryTimeout()
+	dueAt := p.getBlockDueTime()
+	if workSince, hasWork := p.forwarder.GetWork(); hasWork {
+		dueAt = max(dueAt, min(p.verifier.GetWaitEnd(workSince), p.chain.GetTip().ArrivedAt+proposer.IdleInterval))
+	}
+	return dueAt + p.getDeliveryTimeout()
+}
+
+// isBlockInDoubt reports whether the proposer has been late, or only a wait for verdicts excuses it. It may be the late verifier itself.
+func (p *Proposer) isBlockInDoubt() bool {
+	return p.detector.lateness > 0 || p.verifier.IsOverBudget() && p.step.AwaitDeadline(p.getBlockDueTime()+p.getDeliveryTimeout())
 }
 
 // isWatching reports whether the node probes the proposer. The first backups do so always. Those may be degraded
@@ -258,7 +267,7 @@ func (p *Proposer) isWatching() bool {
 		return false
 	}
 	isBlockLate := tip.Block != nil && len(tip.Block.Transfers) > 0 && p.step.Now > tip.ArrivedAt+p.peers.GetBlockInterval()+p.step.Timing.ProbeInterval/2
-	isSuspected := isBlockLate || len(d.probes) > 0 || d.lateness > 0 || p.peers.HasMissedAck(d.incumbent)
+	isSuspected := isBlockLate || len(d.probes) > 0 || p.isBlockInDoubt() || p.peers.HasMissedAck(d.incumbent)
 	return peers.IsOnStandby(roles) || peers.IsOnStandby(p.peers.GetNextRoles()) || isSuspected && slices.ContainsFunc(roles.Backups, p.peers.IsSelf)
 }
 
@@ -271,7 +280,7 @@ func (p *Proposer) probeProposer() {
 	})
 	if !p.isWatching() {
 		d.probes = nil
-	} else if (d.offeredTip != tip.ID || p.hasSteadyLoad() || len(d.probes) > 0 || d.lateness > 0) && p.step.AwaitDeadline(d.probedAt+p.step.Timing.ProbeInterval) {
+	} else if (d.offeredTip != tip.ID || p.hasSteadyLoad() || len(d.probes) > 0 || p.isBlockInDoubt()) && p.step.AwaitDeadline(d.probedAt+p.step.Timing.ProbeInterval) {
 		d.offeredTip, d.probedAt, d.probes = tip.ID, p.step.Now, append(d.probes, p.sendProbe(d.incumbent))
 	}
 }

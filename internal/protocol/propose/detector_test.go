@@ -37,9 +37,10 @@ func newBackup(t *testing.T, rosterSize int) *backup {
 	}
 	v.Gates.Update()
 	require.True(t, v.Gates.IsFit())
+	verifier := verification.New(v.Context, v.Chain, v.Peers, nil)
 	parts := Parts{
 		Chain: v.Chain, Peers: v.Peers, Gates: v.Gates, Fetcher: fetch.New(v.Context, v.Chain, v.Peers),
-		Forwarder: forward.New(v.Context, v.Chain, v.Peers, verification.New(v.Context, v.Chain, v.Peers, nil)), Membership: membership.New(v.Context, v.Chain, v.Peers, v.Gates),
+		Verifier: verifier, Forwarder: forward.New(v.Context, v.Chain, v.Peers, verifier), Membership: membership.New(v.Context, v.Chain, v.Peers, v.Gates),
 	}
 	return &backup{Validator: v, proposer: New(v.Context, parts), incumbent: v.Peers.GetID(v.Peers.GetRoles().Proposers[0]), rosterSize: rosterSize}
 }

@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/protocol/readiness"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/protocol/step"
+	"rowena.example/snownet/internal/protocol/verification"
 )
 
 // Proposer decides when this node proposes, and what.
@@ -28,6 +29,7 @@ type Proposer struct {
 	peers      *peers.View
 	gates      *readiness.Gates
 	fetcher    *fetch.Fetcher
+	verifier   *verification.Verifier
 	forwarder  *forward.Forwarder
 	membership *membership.Membership
 
@@ -56,6 +58,7 @@ type Parts struct {
 	Peers      *peers.View
 	Gates      *readiness.Gates
 	Fetcher    *fetch.Fetcher
+	Verifier   *verification.Verifier
 	Forwarder  *forward.Forwarder
 	Membership *membership.Membership
 }
@@ -64,7 +67,7 @@ type Parts struct {
 func New(context *step.Context, parts Parts) *Proposer {
 	return &Proposer{
 		step: context, chain: parts.Chain, peers: parts.Peers, gates: parts.Gates,
-		fetcher: parts.Fetcher, forwarder: parts.Forwarder, membership: parts.Membership,
+		fetcher: parts.Fetcher, verifier: parts.Verifier, forwarder: parts.Forwarder, membership: parts.Membership,
 	}
 }
 

@@ -3,6 +3,7 @@ package propose
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
@@ -19,12 +20,13 @@ import (
 type offer struct {
 	from chain.ValidatorID
 	message.Offer
+	receivedAt time.Duration
 }
 
 // ReceiveOffer keeps and acknowledges a peer's offer.
 func (p *Proposer) ReceiveOffer(from chain.ValidatorID, received message.Offer) {
 	p.offers = slices.DeleteFunc(p.offers, func(kept offer) bool { return kept.from == from || !p.isCurrent(kept) })
-	p.offers = append(p.offers, offer{from, received})
+	p.offers = append(p.offers, offer{from, received, p.step.Now})
 	if p.gates.IsFit() {
 		p.step.SendPacket(from, message.KindAck, message.Ack{Stamp: received.Stamp, NextHeight: p.chain.GetTip().Height + 1}.AppendEncoded)
 	}
@@ -39,8 +41,16 @@ func (p *Proposer) countLifetimeBlocks() uint64 {
 	return max(3, uint64(p.step.Timing.OfferLifetime/p.peers.GetBlockInterval()))
 }
 
+// isCurrent reports whether the sender of kept is likely to run. A backup offers at each new tip, and in every ProbeInterval
+// before it sends a notice. So an offer expires OfferLifetime after the next one was due, also while no block is proposed.
 func (p *Proposer) isCurrent(kept offer) bool {
-	return kept.TipHeight+p.countLifetimeBlocks() > p.chain.GetTip().Height
+	tip, age := p.chain.GetTip(), p.step.Now-kept.receivedAt
+	if !p.peers.IsFenced(p.step.Self.ID) {
+		if age = min(age, p.step.Now-tip.ArrivedAt); kept.TipHeight >= tip.Height {
+			age = 0
+		}
+	}
+	return age <= p.step.Timing.OfferLifetime && kept.TipHeight+p.countLifetimeBlocks() > tip.Height
 }
 
 // candidate is a possible successor.
@@ -54,7 +64,7 @@ type candidate struct {
 func (p *Proposer) chooseSuccessor(roles *proposer.Roles, height uint64, mayStay bool) (best *candidate) {
 	for _, slot := range slices.Concat(roles.Proposers, roles.Backups) {
 		member := p.peers.GetRoster().GetMember(slot)
-		next := &candidate{offer{member.ID, p.buildOffer(0)}, slot}
+		next := &candidate{offer{member.ID, p.buildOffer(0), p.step.Now}, slot}
 		if index := slices.IndexFunc(p.offers, func(kept offer) bool { return kept.from == member.ID && p.isCurrent(kept) }); index >= 0 {
 			next.offer = p.offers[index]
 		} else if !mayStay || !p.peers.IsSelf(slot) {

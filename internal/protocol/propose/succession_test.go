@@ -20,3 +20,21 @@ func TestProposerThatDemotedItselfHandsOverToTheFirstInRank(t *testing.T) {
 	require.NotNil(t, successor)
 	require.Equal(t, b.incumbent, successor.from)
 }
+
+func TestOfferExpiresWhileNoBlockIsProposed(t *testing.T) {
+	b := newBackup(t, 2)
+	hasSuccessor := func() bool { return b.proposer.chooseSuccessor(b.Peers.GetRoles(), 1, false) != nil }
+	b.proposer.ReceiveOffer(b.incumbent, message.Offer{Process: 7})
+	b.Now += 2 * b.Timing.OfferLifetime
+	require.True(t, hasSuccessor(), "no further offer was due")
+
+	b.verifyBlock(0)
+	require.True(t, hasSuccessor(), "the offer for the new tip may be in transit")
+	b.Now += 2 * b.Timing.OfferLifetime
+	require.False(t, hasSuccessor(), "the offer for the new tip is missing")
+
+	b.proposer.ReceiveOffer(b.incumbent, message.Offer{Process: 7, TipHeight: 1})
+	b.Now += 2 * b.Timing.OfferLifetime
+	b.Peers.Demote(b.Self.ID, peers.Silent, 1)
+	require.False(t, hasSuccessor(), "no offer has preceded the notice")
+}

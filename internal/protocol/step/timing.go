@@ -30,7 +30,7 @@ type Timing struct {
 	// The failure detector, in packages peers and propose.
 
 	// ProbeInterval is the least time between a backup's probes of the proposer. Each is also an offer to succeed
-	// it, and counts for the blocks of OfferLifetime.
+	// it, and expires OfferLifetime after the next one was due.
 	ProbeInterval, OfferLifetime time.Duration
 	// MaxLateness is the accumulated time past its deadlines from which a proposer has failed.
 	MaxLateness time.Duration
@@ -43,7 +43,7 @@ type Timing struct {
 	BackupStep, UnfitDelay time.Duration
 	// A demoted validator ranks last for DemotionTime. One that was only silent has probably been restarted.
 	DemotionTime, SilentDemotionTime time.Duration
-	// FenceTime ends a fence, in case a quorum needs the vote of the fenced proposer.
+	// FenceTime ends a fence, in case a quorum needs the vote of the fenced proposer although enough others are live.
 	FenceTime time.Duration
 	// ShutdownNotice is how long a stopping node goes on working with its heartbeat still, so that its peers route around it.
 	ShutdownNotice time.Duration

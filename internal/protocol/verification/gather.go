@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxRequestsPerGroup bounds the work that one batch causes, however many verifiers fail or refuse it.
 	maxRequestsPerGroup = 2 * verdict.RequiredMachines
+	// A batch waits for verdicts up to maxWaitCount times: at its sender and, if it still lacks some, at the proposer.
+	maxWaitCount = 2
 	// delayWindow is the number of replies over which their delay is averaged.
 	delayWindow = 8
 	// A verifier gets signatureTime for each transfer that it owes a verdict on, so that a backlog is not mistaken for
@@ -34,7 +37,12 @@ type gatherer struct {
 	buildPenalties    penaltyTable[uint64]
 	// localDelay and remoteDelay are the average times until a verdict.
 	localDelay, remoteDelay time.Duration
+	// waits are those of the node's recent batches, oldest first.
+	waits []*batchWait
 }
+
+// batchWait is the time for which verdicts keep one of the node's batches out of the blocks. endsAt is 0 while the node gathers them.
+type batchWait struct{ startedAt, endsAt time.Duration }
 
 func newGatherer() gatherer {
 	return gatherer{requests: map[uint64]*request{}, verifierPenalties: penaltyTable[chain.ValidatorID]{}, buildPenalties: penaltyTable[uint64]{}}
@@ -88,6 +96,8 @@ type Gathering struct {
 	verifier  *Verifier
 	transfers []chain.Transfer
 	needs     []*need
+	// wait is nil for a batch that the proposer has received.
+	wait *batchWait
 }
 
 // Gather is StartGathering for a new batch of this node, if the rate is over the budget.
@@ -98,7 +108,26 @@ func (v *Verifier) Gather(transfers []chain.Transfer) *Gathering {
 	if v.batchRate.addTransfers(v.step, float64(len(transfers))); !v.IsOverBudget() {
 		return nil
 	}
-	return v.StartGathering(transfers)
+	g := v.StartGathering(transfers)
+	g.wait = v.beginWait()
+	return g
+}
+
+func (v *Verifier) beginWait() *batchWait {
+	g, added := &v.gatherer, &batchWait{startedAt: v.step.Now}
+	g.waits = append(slices.DeleteFunc(g.waits, func(wait *batchWait) bool { return v.step.Now > wait.startedAt+maxWaitCount*v.getMaxWait() }), added)
+	return added
+}
+
+// GetWaitEnd returns until when verdicts keep a transfer that the node has held since pooledAt out of the blocks, here
+// or at the proposer. The proposer owes no block for it before then.
+func (v *Verifier) GetWaitEnd(pooledAt time.Duration) time.Duration {
+	for _, wait := range v.gatherer.waits {
+		if wait.startedAt >= pooledAt {
+			return min(cmp.Or(wait.endsAt, v.step.Now), pooledAt+maxWaitCount*v.getMaxWait())
+		}
+	}
+	return pooledAt
 }
 
 // NoteArrival takes a batch that has reached the proposer, and reports whether that should gather its verdicts. It
@@ -124,6 +153,9 @@ func (v *Verifier) NeedsVerdicts() bool { return v.step.Now < v.plainRate.overUn
 // NoteAck makes the node gather verdicts if the proposer asks for them. At a sudden load, the blocks show the rate only much later.
 func (v *Verifier) NoteAck(ack message.Ack) {
 	if ack.NeedsVerdicts && v.authority != nil {
+		if !v.IsOverBudget() {
+			v.beginWait().endsAt = v.step.Now + v.getMaxWait()
+		}
 		v.batchRate.overUntil, v.batchRate.isOver = v.step.Now+holdTime, true
 	}
 }
@@ -195,6 +227,11 @@ func (g *Gathering) Poll() (verdicts []chain.Verdict, isDone bool) {
 	}
 	for _, listed := range g.needs {
 		verdicts = append(verdicts, listed.verdicts...)
+	}
+	if v := g.verifier; g.wait != nil {
+		if g.wait.endsAt = v.step.Now; len(g.needs) > 0 && len(verdicts) < verdict.RequiredMachines {
+			g.wait.endsAt += v.getMaxWait()
+		}
 	}
 	return verdicts, true
 }

@@ -130,6 +130,22 @@ func TestDegradedNodesDelayNobody(t *testing.T) {
 	runSeeds(t, 40, SeedOptions{Family: "sickness", MinNodes: 5, MaxNodes: 20})
 }
 
+func TestRepeatedTakeoversDelayNobody(t *testing.T) {
+	runSeeds(t, 60, SeedOptions{Family: "takeovers", MinNodes: 5, MaxNodes: 7})
+}
+
+func TestFamiliesWithTheDefaultVerification(t *testing.T) {
+	for _, family := range ListFamilies() {
+		t.Run(family, func(t *testing.T) {
+			options, seedCount := SeedOptions{Family: family, MinNodes: 5, MaxNodes: 12, Verify: chain.DefaultParameters().Verify}, 10
+			if family == "overload" {
+				options.MaxNodes, seedCount = 6, 1
+			}
+			runSeeds(t, seedCount, options)
+		})
+	}
+}
+
 func TestLatencyReturnsAfterAnOverload(t *testing.T) {
 	runSeeds(t, 3, SeedOptions{Family: "overload", MinNodes: 3, MaxNodes: 9})
 }

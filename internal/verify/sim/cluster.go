@@ -32,6 +32,8 @@ type clusterConfig struct {
 	sites []int
 	// timingSettings are for step.ParseTiming.
 	timingSettings []string
+	// verifyMode is the first value of each node's.
+	verifyMode chain.Verification
 }
 
 // Cluster is a simulated network with its validators, clients and checker.
@@ -44,6 +46,7 @@ type Cluster struct {
 	hardware     Hardware
 	sites        []int
 	timing       step.Timing
+	verifyMode   chain.Verification
 	genesis      *chain.Genesis
 	accounts     chain.Accounts
 	genesisState *execution.State
@@ -72,7 +75,7 @@ func NewCluster(seed uint64, nodeCount int, parameters chain.Parameters) (*Clust
 func newCluster(config clusterConfig) (*Cluster, error) {
 	c := &Cluster{
 		shard: &shard{random: rand.New(rand.NewPCG(config.seed, uint64(config.nodeCount)))},
-		seed:  config.seed, format: chain.CurrentFormat,
+		seed:  config.seed, format: chain.CurrentFormat, verifyMode: config.verifyMode,
 		hardware: config.hardware, sites: config.sites, nodesByID: map[chain.ValidatorID]*node{}, keyLostAt: map[chain.ValidatorID]time.Duration{},
 	}
 	if config.isParallel {
@@ -106,7 +109,7 @@ func newCluster(config clusterConfig) (*Cluster, error) {
 // createNode adds a stopped node. Sites take turns, and each fills one machine after another.
 func (c *Cluster) createNode() *node {
 	index := len(c.nodes)
-	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount, release: correctRelease}
+	n := &node{cluster: c, name: fmt.Sprintf("n%d", index), site: index % siteCount, release: correctRelease, verifyMode: c.verifyMode}
 	if index < len(c.sites) {
 		n.site = c.sites[index]
 	}

@@ -9,7 +9,8 @@
 //
 // # Families
 //
-// A family selects the faults that a seed draws. A third of the seeds have three racing proposers.
+// A family selects the faults that a seed draws. A third of the seeds have three racing proposers. The validators run
+// with chain.VerifyBudgeted, unless SeedOptions.Verify names the product's default.
 //
 //   - chaos: partitions, loss, reordering, pauses, frozen disks, power losses, restored disks and faulty releases,
 //     within the fault model. Then everything heals, every transfer must get its answer, and P3 must hold with a fifth
@@ -17,6 +18,8 @@
 //   - churn: mostly joins, drains and lost disks. A run in which lost disks cost the quorum may stall, but must not
 //     fork.
 //   - sickness: up to a fifth of the validators are degraded, some with a role. P3 must hold throughout.
+//   - takeovers: one validator after another, mostly the proposer, is paused or restarted under a low load. P3 must hold
+//     throughout.
 //   - overload: bursts of up to 20 times the load. The backlog must be answered within 30 s, and the p99 must then
 //     recover.
 //   - heal: one partition of up to 16 s. P3 must hold from the heal on, and the backlog must be answered within 8 s.

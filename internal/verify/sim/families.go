@@ -32,6 +32,7 @@ var families = map[string]family{
 	"verdicts":    {configureVerdicts, runVerdicts},
 	"snapshots":   {configureSnapshotSteps, runChaos},
 	"upgrade":     {configureChaos, runUpgrade},
+	"takeovers":   {configureTakeovers, runTakeovers},
 }
 
 // ListFamilies returns the values of SeedOptions.Family.
@@ -50,6 +51,8 @@ type SeedOptions struct {
 	HasHypervisor bool
 	// TimingSettings are for step.ParseTiming.
 	TimingSettings []string
+	// Verify is by default chain.VerifyBudgeted, which runs more of the engine.
+	Verify chain.Verification
 }
 
 // RunSeed runs one seed, and returns the first violation or stall.
@@ -60,7 +63,7 @@ func RunSeed(seed uint64, options SeedOptions) error {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodeCount := int(float64(options.MinNodes) * math.Pow(float64(options.MaxNodes+1)/float64(options.MinNodes), random.Float64()))
-	config := clusterConfig{seed: seed, nodeCount: nodeCount, parameters: chain.DefaultParameters(), timingSettings: options.TimingSettings}
+	config := clusterConfig{seed: seed, nodeCount: nodeCount, parameters: chain.DefaultParameters(), timingSettings: options.TimingSettings, verifyMode: options.Verify}
 	config.parameters.Proposers = []int{1, 1, siteCount}[random.IntN(3)]
 	config.parameters.ShortTerms = options.ShortTerms
 	chosen.configure(&config, random, options)

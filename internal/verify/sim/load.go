@@ -28,6 +28,8 @@ type LoadOptions struct {
 	BurstRate float64
 	// TimingSettings are for step.ParseTiming.
 	TimingSettings []string
+	// Verify is by default chain.VerifyBudgeted.
+	Verify chain.Verification
 }
 
 // RunLoad sends the reference workload to a network whose machines take time for their work, and
@@ -40,7 +42,7 @@ func RunLoad(options LoadOptions) (*LoadReport, error) {
 	}
 	c, err := newCluster(clusterConfig{
 		seed: options.Seed, nodeCount: options.NodeCount, parameters: options.Parameters, hardware: options.Hardware,
-		hasZipfAccounts: true, isParallel: true, timingSettings: options.TimingSettings,
+		hasZipfAccounts: true, isParallel: true, timingSettings: options.TimingSettings, verifyMode: options.Verify,
 	})
 	if err != nil {
 		return nil, err

@@ -63,6 +63,9 @@ func formatCommand(seed uint64, options SeedOptions) string {
 	if options.HasHypervisor {
 		command += " --steal"
 	}
+	if options.Verify != "" {
+		command += " --verify " + string(options.Verify)
+	}
 	for _, setting := range options.TimingSettings {
 		command += " --timing " + setting
 	}
