@@ -29,6 +29,9 @@ const (
 	// maxExtraDials bounds the endpoints that get a further connection in one minRefreshInterval
 	// because their first has no heartbeat yet.
 	maxExtraDials = 4
+	// While transfers wait and no node is working, up to maxEarlyDials endpoints end their delay in each minRefreshInterval.
+	// The two connections that follow a recovery would otherwise take all of promisedLatency.
+	maxEarlyDials = 8
 	// After maxDiscoveryAttempts failed reads of the endpoints, as behind a proxy that passes only
 	// transfers, the Pool judges invalid transfers with the nodes that it has.
 	maxDiscoveryAttempts = 16
@@ -120,7 +123,15 @@ func (p *Pool) runNode(target *node) {
 		if s.health != "" && time.Since(openedAt) > maxReconnectDelay {
 			delay = minReconnectDelay
 		}
-		clock.Sleep(target.ctx, max(p.recordFailure(target, err), delay/2+rand.N(delay/2)))
+		earlyDialSignal := p.earlyDialSignal
+		if apiError, isAPIError := errors.AsType[*Error](err); isAPIError && apiError.StatusCode == http.StatusTooManyRequests {
+			earlyDialSignal = nil
+		}
+		select {
+		case <-time.After(max(p.recordFailure(target, err), delay/2+rand.N(delay/2))):
+		case <-earlyDialSignal:
+		case <-target.ctx.Done():
+		}
 	}
 }
 
@@ -232,6 +243,9 @@ func (p *Pool) runRedial() {
 		if p.countWorking() == 0 {
 			p.restoreLostEndpoints()
 			p.redialLoadBalancers()
+			for count := 0; count < maxEarlyDials && p.stats.Outstanding > 0; count++ {
+				sendSignal(p.earlyDialSignal)
+			}
 		}
 		p.mutex.Unlock()
 	}

@@ -110,7 +110,9 @@ type Pool struct {
 	refreshSignal chan struct{}
 	// redialSignal tells runRedial that no node is working.
 	redialSignal chan struct{}
-	intake       intake
+	// earlyDialSignal is unbuffered, so each signal ends the delay of one runNode that is waiting.
+	earlyDialSignal chan struct{}
+	intake          intake
 
 	// mutex guards the fields below, and those of every node, stream and submission.
 	mutex   sync.Mutex
@@ -168,7 +170,7 @@ func newIdlePool(options PoolOptions) (*Pool, error) {
 	}
 	p := &Pool{options: options, createdAt: time.Now(), nodes: map[string]*node{}, refreshSignal: make(chan struct{}, 1), stepTimer: time.NewTimer(0)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.redialSignal, p.highestPositions = make(chan struct{}, 1), map[string]chainPosition{}
+	p.redialSignal, p.earlyDialSignal, p.highestPositions = make(chan struct{}, 1), make(chan struct{}), map[string]chainPosition{}
 	p.backlog = backlog{queues: map[backlogKey]*backlogQueue{}, limits: map[uint32]*accountLimit{}}
 	p.refusals = refusalIndex{}
 	p.intake.timer = time.NewTimer(0)
