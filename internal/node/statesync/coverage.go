@@ -35,15 +35,20 @@ func (v ChainView) checkDiscarded(heights []interval.Range) error {
 	return fmt.Errorf("no peer supplied heights %d to %d, which are not discarded; wait for %s, or run 'snownet discard' if the blocks are lost", kept[0].First, kept[0].Last, holders)
 }
 
-// haveAllReplied reports whether peers has a summary of every member that it asked, and of every archive node.
-func (c *Client) haveAllReplied(peers survey) bool {
-	view, hasReplied := c.GetChainView(), map[string]bool{c.network.GetSelf().Name: true}
+// haveArchivesReplied reports whether peers has a summary of every other archive node.
+func (c *Client) haveArchivesReplied(peers survey) bool {
+	hasReplied := map[string]bool{c.network.GetSelf().Name: true}
 	for _, offer := range peers.summaries {
 		hasReplied[offer.Name] = true
 	}
-	return !slices.ContainsFunc(view.Archives.ListNames(), func(name string) bool { return !hasReplied[name] }) &&
-		!slices.ContainsFunc(peers.asked, func(peer chain.ValidatorID) bool {
-			_, isAnswered := peers.summaries[peer]
-			return !isAnswered && view.isStayingMember(peer)
-		})
+	return !slices.ContainsFunc(c.GetChainView().Archives.ListNames(), func(name string) bool { return !hasReplied[name] })
+}
+
+// haveAllReplied reports whether peers has a summary of every member that it asked, and of every archive node.
+func (c *Client) haveAllReplied(peers survey) bool {
+	view := c.GetChainView()
+	return c.haveArchivesReplied(peers) && !slices.ContainsFunc(peers.asked, func(peer chain.ValidatorID) bool {
+		_, isAnswered := peers.summaries[peer]
+		return !isAnswered && view.isStayingMember(peer)
+	})
 }

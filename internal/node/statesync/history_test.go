@@ -8,6 +8,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage"
 )
 
 // addArchive adds an archive node that holds ranges of c.
@@ -58,6 +59,43 @@ func (p *testPeer) expectAbsence(expectedError string) {
 		require.ErrorContains(t, lookupErr, expectedError)
 		require.ErrorContains(t, blockErr, expectedError)
 	}
+}
+
+func TestReadAsksAnArchiveNodeThatHasJustReturned(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	node, _, archive := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19), network.addPeer(c, 1, 19)
+	archive.Archive = true
+	node.registerPeers()
+	history := NewRemoteHistory(node.client)
+	network.intercept = func(to *testPeer, _ string, _ []byte) error {
+		if to == archive {
+			return errPeerDown
+		}
+		return nil
+	}
+	_, err := history.ReadBlock(t.Context(), 3)
+	require.ErrorContains(t, err, "wait for the archive nodes")
+	network.intercept = nil
+	_, err = history.ReadBlock(t.Context(), 3)
+	require.NoError(t, err)
+}
+
+func TestReadFindsTheCopyOfABlockThatItsSurveyedHolderHasPruned(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	node, holder, copier := network.addPeer(c, 15, 19), network.addPeer(c, 1, 19), network.addPeer(c, 1, 19)
+	node.registerPeers()
+	history, lacking := NewRemoteHistory(node.client), copier
+	network.intercept = func(to *testPeer, _ string, _ []byte) error {
+		if to == lacking {
+			return storage.ErrNotStored
+		}
+		return nil
+	}
+	_, err := history.ReadBlock(t.Context(), 3)
+	require.NoError(t, err)
+	lacking = holder
+	_, err = history.ReadBlock(t.Context(), 7)
+	require.NoError(t, err)
 }
 
 func TestHistoryIsGoneOnlyIfTheChainHasDiscardedIt(t *testing.T) {

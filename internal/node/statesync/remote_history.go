@@ -98,16 +98,28 @@ func (h *RemoteHistory) ReadHeader(ctx context.Context, height uint64) (chain.He
 	return header.Header, header.id, err
 }
 
-// readRemote returns the item at height from cache, or calls fetch for the items from height to at most last.
-func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], height uint64,
-	fetch func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]T, error),
-) (item T, err error) {
-	generation := h.client.history.GetGeneration()
-	item, isCached := cache.findItem(generation, height)
+// rangeFetchFunc requests from peer the items from a read's height to at most last.
+type rangeFetchFunc[T any] func(ctx context.Context, peer chain.ValidatorID, last uint64) ([]T, error)
+
+// readRemote returns the item at height from cache, or calls fetch.
+func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], height uint64, fetch rangeFetchFunc[T]) (item T, err error) {
+	item, isCached := cache.findItem(h.client.history.GetGeneration(), height)
 	if isCached {
 		return item, nil
 	}
-	peers := h.getSurvey(ctx, height)
+	peers := h.getSurvey(ctx, height, time.Time{})
+	item, err = readFromHolders(ctx, h, cache, height, peers, fetch)
+	// The holders may have pruned the block since the survey, because another node has copied it.
+	if asked := peers.listHolders(height, height); err != nil && len(asked) > 0 && ctx.Err() == nil && !errors.Is(err, p2p.ErrBusy) {
+		if others := h.getSurvey(ctx, height, time.Now()).excludePeers(asked); len(others.listHolders(height, height)) > 0 {
+			return readFromHolders(ctx, h, cache, height, others, fetch)
+		}
+	}
+	return item, err
+}
+
+func readFromHolders[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], height uint64, peers survey, fetch rangeFetchFunc[T]) (item T, err error) {
+	generation := h.client.history.GetGeneration()
 	if len(peers.listHolders(height, height)) == 0 {
 		if found := h.client.findHolders(ctx, height, time.Now().Add(-lookupSampleLifetime)); len(found.summaries) > 0 {
 			peers = found
@@ -155,18 +167,21 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 // sharedSurvey is the survey that concurrent reads share.
 type sharedSurvey struct {
 	survey
-	takenAt time.Time
+	startedAt, takenAt time.Time
 	// isExhaustive says that it waited for every peer.
 	isExhaustive bool
 }
 
-// getSurvey returns a recent survey that has a holder of height, or else waited for every peer. It is
-// empty if no peer answered.
-func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
-	hasHolder := requireHolder(height)
+// getSurvey returns a recent survey, begun from notBefore on, that has a holder of height or else waited for every peer. An archive
+// node that it lacks was asked after this call began, since one that was down may have returned. It is empty if no peer answered.
+func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64, notBefore time.Time) survey {
+	hasHolder, calledAt := requireHolder(height), time.Now()
+	isRecent := func(last *sharedSurvey, lifetime time.Duration) bool {
+		return last != nil && !last.startedAt.Before(notBefore) && time.Since(last.takenAt) <= lifetime
+	}
 	if !h.surveySlot.TryAcquire(1) {
 		// The survey in progress may wait for a silent holder of another height.
-		if last := h.lastSurvey.Load(); last != nil && hasHolder(last.survey) && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout {
+		if last := h.lastSurvey.Load(); isRecent(last, lookupSampleLifetime+queryTimeout) && hasHolder(last.survey) {
 			return last.survey
 		}
 		if h.surveySlot.Acquire(ctx, 1) != nil {
@@ -174,12 +189,15 @@ func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) survey {
 		}
 	}
 	defer h.surveySlot.Release(1)
-	if last := h.lastSurvey.Load(); last != nil && time.Since(last.takenAt) <= lookupSampleLifetime && (last.isExhaustive || hasHolder(last.survey)) {
-		return last.survey
+	if last := h.lastSurvey.Load(); isRecent(last, lookupSampleLifetime) {
+		if hasHolder(last.survey) || last.isExhaustive && (!last.startedAt.Before(calledAt) || h.client.haveArchivesReplied(last.survey)) {
+			return last.survey
+		}
 	}
+	startedAt := time.Now()
 	peers, _ := h.client.takeSurveyUntil(ctx, h.client.getLookupPeers(), hasHolder) // The caller names the peers that are missing.
 	if ctx.Err() == nil {
-		h.lastSurvey.Store(&sharedSurvey{peers, time.Now(), !hasHolder(peers)})
+		h.lastSurvey.Store(&sharedSurvey{peers, startedAt, time.Now(), !hasHolder(peers)})
 	}
 	return peers
 }
