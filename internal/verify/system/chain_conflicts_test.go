@@ -125,13 +125,17 @@ func (w *world) declareDestroyed(random *rand.Rand) {
 	w.hasRivalBranch.Store(true)
 	var repairs []func()
 	kind, errno := random.IntN(4), drawElement(random, syscall.EROFS, syscall.ENOSPC)
+	// A full disk is still readable, so its node may be in the new roster.
+	failDisk := func(target *computer, path string) {
+		repairs = append(repairs, target.SetDiskFault(path, machine.DiskFault{Errno: errno}), w.disturbMachine(target))
+	}
 	for _, directory := range named {
 		if directory.machine.isDiskReplaced.Store(true); kind == 0 {
 			repairs = append(repairs, w.unmount(directory.machine, directory.getDataPath()))
 		} else if kind == 1 && directory.machine != directories[0].machine {
-			repairs = append(repairs, directory.machine.SetDiskFault(directory.machine.directory, machine.DiskFault{Errno: errno}))
+			failDisk(directory.machine, directory.machine.directory)
 		} else if kind == 2 {
-			repairs = append(repairs, directory.machine.SetDiskFault(directory.getDataPath(), machine.DiskFault{Errno: errno}))
+			failDisk(directory.machine, directory.getDataPath())
 		}
 	}
 	finished := w.startCommand(operator, w.formatRecovery(append([]string{"--timeout=1m", "--destroyed"}, listNames(named)...)...)...)

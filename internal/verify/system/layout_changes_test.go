@@ -244,6 +244,9 @@ func (w *world) startByHand(random *rand.Rand) {
 			DataDirectory: filepath.Join(directory, "data"), GenesisDirectory: filepath.Join(owner.directory, "genesis"), ControlFile: filepath.Join(directory, "control.json"),
 			PeerAddress: fmt.Sprint(owner.GetIP(), ":", 9000+2*index), APIAddress: fmt.Sprint(owner.GetIP(), ":", 9001+2*index), BootstrapAddresses: []string{template.PeerAddress},
 		}
+		if !*usesDefaultVerification {
+			config.Verify, config.Machine = template.Verify, name
+		}
 		w.requireSuccess(statefile.WriteJSON(vfs.OS{}, filepath.Join(directory, "node.json"), config))
 		owner.Start(machine.Command{Arguments: []string{getBinaryPath(owner, readLocked(w, func() string { return w.goodRelease })), "node", "--config", filepath.Join(directory, "node.json")}})
 		names = append(names, name)

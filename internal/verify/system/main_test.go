@@ -21,6 +21,8 @@ var (
 	episodeCount = flag.Int("episodes", 4, "the number of episodes of each seed")
 	onlyActions  = flag.String("actions", "", "draw only these comma-separated actions")
 	fixedLayout  = flag.String("layout", "", "HOSTS,SITES,NODES,SIGNATURE_BUDGET,LINK_DELAY_MS in place of the drawn values, with an eviction timeout of 1 minute")
+	// The mode budgeted runs more of the engine.
+	usesDefaultVerification = flag.Bool("default-verification", false, "create the network without --verify budgeted and --signature-budget")
 	// The virtual clock stops while a goroutine runs, or waits for a mutex.
 	frozenClockTimeout = flag.Duration("frozen-clock-timeout", 2*time.Minute, "the real time after which a virtual clock that stands still ends the test")
 	keepsRecords       = flag.Bool("keep", false, "also keep the record of a run that passes")

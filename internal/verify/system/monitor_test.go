@@ -18,9 +18,10 @@ const (
 
 // monitorNodes reads the status of each node from its memory, whatever its links.
 func (w *world) monitorNodes() {
+	var rosterSize int // While every node is catching up, it is the last one that a node has reported.
 	for tick := 1; w.sleep(monitorInterval); tick++ {
 		w.tickCount.Add(1)
-		var upCount, rosterSize int
+		var upCount int
 		var head client.Position
 		for _, running := range w.listRunningNodes() {
 			status, isUp := w.visitNode(running)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,20 @@ func TestDrainFinishesAPromotionThatACrashHasInterrupted(t *testing.T) {
 		}
 		w.sleep(stopCheckDelay)
 		w.requireCommand(w.operators[0], drain...)
+	}))
+}
+
+// The node has crashed and cannot start when the fault begins. No command has stopped it, so it runs again afterwards.
+func TestTimedKillEndsOnANodeWhoseStartHasFailed(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorld(t, agentSeed, func(w *world) {
+		w.runEpisode([]action{{name: "kill", run: func(w *world, _ *rand.Rand) {
+			target := w.listNodeDirectories()[1]
+			remount := w.unmount(target.machine, target.getDataPath())
+			w.sleep(stopCheckDelay)
+			time.AfterFunc(time.Second, remount)
+			w.requireCommand(w.operators[0], "fault", "kill", target.name, "--for=3s")
+		}}})
 	}))
 }
 

@@ -284,13 +284,14 @@ func (w *world) createNetwork() {
 	arguments := []string{
 		"up", "--nodes", fmt.Sprint(w.nodeCount), "--accounts", fmt.Sprint(accountCount), "--balance", fmt.Sprint(openingBalance), "--archive", fmt.Sprint(w.archiveCount),
 		"--depth", fmt.Sprint(w.depth), "--snapshot-interval", fmt.Sprint(w.snapshotInterval), "--eviction-timeout", w.evictionTimeout.String(), "--client-accounts", clientAccountRange,
-		"--verify", "budgeted",
 	}
 	for index := range w.storeCount {
 		arguments = append(arguments, "--history-store", ensureDirectory(filepath.Join(w.directory, fmt.Sprint("store", index))))
 	}
-	if w.signatureBudget > 0 {
-		arguments = append(arguments, "--signature-budget", fmt.Sprint(w.signatureBudget))
+	if !*usesDefaultVerification {
+		if arguments = append(arguments, "--verify", "budgeted"); w.signatureBudget > 0 {
+			arguments = append(arguments, "--signature-budget", fmt.Sprint(w.signatureBudget))
+		}
 	}
 	if w.storeCount == 1 {
 		arguments = append(arguments, "--durable-store")
