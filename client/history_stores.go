@@ -16,6 +16,8 @@ type HistoryStore struct {
 	FaultCount     int    `json:"fault_count" doc:"Objects that were missing, truncated or altered."`
 	OpenFaultCount int    `json:"open_fault_count" doc:"Those of them that are not repaired yet."`
 	LastFault      string `json:"last_fault,omitempty"`
+
+	ProvenRanges []HeightRange `json:"proven_ranges,omitempty" doc:"The heights that the node can read from the store, by its last listing."`
 }
 
 // IsHealthy reports whether the store answers in time, and lacks no object that it should have.
@@ -28,7 +30,8 @@ func (s HistoryStore) DescribeProblem() string {
 	var problems []string
 	if s.Error != "" {
 		problems = append(problems, "fails: "+s.Error)
-	} else if s.ResponseMs >= slowStoreMs {
+	}
+	if s.ResponseMs >= slowStoreMs {
 		problems = append(problems, fmt.Sprintf("is slow: a request took %d ms", s.ResponseMs))
 	}
 	if s.FaultCount > 0 {

@@ -182,6 +182,7 @@ type Status struct {
 	WithheldRanges    []HeightRange  `json:"withheld_ranges,omitempty" doc:"The heights of stored blocks that are not proven to be on the node's chain. The node neither serves nor prunes them."`
 	IndexedRanges     []HeightRange  `json:"indexed_ranges,omitempty" doc:"The heights that this archive node's index of accounts and nonces covers."`
 	TieredRanges      []HeightRange  `json:"tiered_ranges,omitempty" doc:"The heights of history_ranges that the node reads from its history stores."`
+	UnprovenRanges    []HeightRange  `json:"unproven_ranges,omitempty" doc:"The heights that the node's disk lacks, and that a history store may hold but is not proven to. They count neither as a copy nor as lost."`
 	HistoryStores     []HistoryStore `json:"history_stores,omitempty" doc:"The object stores to which this archive node tiers its history."`
 	LostRanges        []HeightRange  `json:"lost_ranges,omitempty" doc:"The heights that this archive node lacks and that no peer that it asked could supply."`
 	SnapshotHeight    uint64         `json:"snapshot_height"`

@@ -118,7 +118,7 @@ class Run:
     def apply_fault(self) -> dict[str, bytes]:
         """Returns the objects that it has removed from both stores."""
         Path("store/filler").unlink(missing_ok=True)
-        objects = {path.name: path.read_bytes() for path in sorted(Path("store/blocks").glob("*[0-9a-f]"))[:FAULTY_OBJECT_COUNT]}
+        objects = {path.name: path.read_bytes() for path in sorted(Path("store/blocks").glob("0*[0-9a-f]"))[:FAULTY_OBJECT_COUNT]}
         if self.phase in FAULTS:
             for (name, data), write_object in zip(objects.items(), itertools.cycle([write_s3_object, write_file_object])):
                 write_object(name, FAULTS[self.phase](data))

@@ -101,7 +101,7 @@ func (a *application) runOnBucket(ctx context.Context, location string, mayCreat
 		return newUsageError("open the backup's location: %w", err)
 	}
 	report, err := run(bucket)
-	if err := errors.Join(err, bucket.Close()); err != nil {
+	if err != nil {
 		return fmt.Errorf("%s: %w", location, err)
 	}
 	text := fmt.Sprintf("%s the network at height %d (block %s), with %s of blocks\n", verb, report.Height, report.BlockID, humanize.IBytes(uint64(report.BlockBytes)))

@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/storage/objectstore"
 )
 
 func newRestartCommand(app *application) *cobra.Command {
@@ -34,12 +35,16 @@ nodes that join meanwhile get the release too.`,
 	flags.StringVar((*string)(&options.Verify), "verify", "", "with --all, the `mode` of signature checks from now on: budgeted or all")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
 	completeStores := addHistoryStoreFlags(command, &options.HistoryStores)
+	destroyedStores := flags.StringArray("destroyed-store", nil, "`URL` of a history store whose objects are gone for good; if --history-store names it too, it starts anew")
 	setSelectorRun(command, func(selector plan.Selector) error {
 		options.Selector = selector
 		if err := cmp.Or(refuseZeroFlags(command, "to-release", "batch", "retention", "verify"), completeStores()); err != nil {
 			return err
 		}
 		var err error
+		if options.DestroyedStoreURLs, err = objectstore.NormalizeLocations(*destroyedStores); err != nil {
+			return newUsageError("--destroyed-store: %w", err)
+		}
 		if options.RetentionBytes, err = parseRetention(*retention); err != nil {
 			return err
 		}

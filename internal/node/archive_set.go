@@ -147,7 +147,7 @@ func (s *session) addArchiveStatus(status *client.Status) {
 	s.node.addArchivingStatus(status)
 	lostRanges := s.backfiller.ListLostRanges()
 	status.LostRanges = convertRanges(lostRanges)
-	if lost := interval.Subtract(lostRanges, interval.Merge(view.Archives.ListDiscarded(), s.node.storage.History.ListWithheldRanges())); len(lost) > 0 {
+	if lost := interval.Subtract(lostRanges, interval.Merge(view.Archives.ListDiscarded(), s.node.storage.History.ListWithheldRanges(), s.node.storage.History.ListUnprovenRanges())); len(lost) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("history is lost, unless a node outside the roster holds it: this archive node and its peers lack the blocks at "+
 			"heights %d to %d (such ranges in all: %d); start that node, or run 'snownet discard %[1]d-%[2]d'", lost[0].First, lost[0].Last, len(lost)))
 	}

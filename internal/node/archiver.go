@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/storage"
 )
 
@@ -40,14 +41,15 @@ func (s *session) runIndexer(ctx context.Context) error {
 	})
 }
 
-// runUploader tiers the history of an archive node to its history stores.
+// runUploader tiers the history of an archive node to its history stores. It also works while the node does not serve,
+// since a full disk may be the reason.
 func (s *session) runUploader(ctx context.Context) error {
 	n := s.node
 	if !n.storage.History.HasStores() {
 		return nil
 	}
 	return s.repeatArchiving(ctx, "the upload to the history stores", &n.archivingErrors.upload, func() (hasMore bool, err error) {
-		if !n.health.getReport().servesReads {
+		if n.health.getReport().health == engine.Diverged {
 			return false, nil
 		}
 		return n.storage.History.UpdateStores(ctx)
@@ -79,6 +81,7 @@ func (s *session) repeatArchiving(ctx context.Context, subject string, lastErr *
 func (n *Node) addArchivingStatus(status *client.Status) {
 	stored := n.storage.History
 	status.IndexedRanges, status.TieredRanges = convertRanges(stored.ListIndexedRanges()), convertRanges(stored.ListStubRanges())
+	status.UnprovenRanges = convertRanges(stored.ListUnprovenRanges())
 	if err := n.archivingErrors.index.Load(); err != nil && *err != nil {
 		status.Warnings = append(status.Warnings, fmt.Sprint("the index is behind: ", *err))
 	}
@@ -90,7 +93,7 @@ func (n *Node) addArchivingStatus(status *client.Status) {
 	}
 	for _, observed := range stored.ListStoreStatuses() {
 		store := client.HistoryStore{URL: observed.URL, ResponseMs: observed.ResponseTime.Milliseconds(), FaultCount: observed.FaultCount, OpenFaultCount: observed.OpenFaultCount}
-		if observed.Err != nil {
+		if store.ProvenRanges = convertRanges(observed.ProvenRanges); observed.Err != nil {
 			store.Error = observed.Err.Error()
 		}
 		if observed.LastFault != nil {

@@ -46,7 +46,6 @@ import (
 	"rowena.example/snownet/internal/platform/transport"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/protocol/engine"
-	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -263,8 +262,10 @@ func (n *Node) openStorage(ctx context.Context) (err error) {
 	options := store.Options{
 		Files: n.files, LogSegmentBytes: n.logSegmentBytes, Archive: n.isArchive(), RetentionBytes: n.config.RetentionBytes,
 		MinBackfillHeight: n.config.MinBackfillHeight, MarkDirectory: n.config.MarkDirectory, RequiresCopies: true,
-		Stores:    history.StoreConfig{URLs: n.config.HistoryStores, IsDurable: n.config.DurableStore},
-		RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
+		MarksNewStores: !n.config.IsManaged(), RepairLog: true, ReportDamage: n.health.reportDamage, ReportOldDisk: n.health.reportOldDisk,
+	}
+	if options.Stores, err = n.config.ReadStoreConfig(); err != nil {
+		return err
 	}
 	if n.adjustStore != nil {
 		n.adjustStore(&options)

@@ -128,7 +128,7 @@ func (s *session) addSessionStatus(status *client.Status) {
 	status.ValidatorID = s.self.ID.String()
 	var synced []interval.Range
 	if accumulator := n.storage.History.GetAccumulator(); accumulator != nil {
-		synced = n.storage.History.ListSyncedRanges()
+		synced = interval.Merge(n.storage.History.ListSyncedRanges(), n.storage.History.ListStubRanges())
 		n.addWithheldStatus(status, accumulator.GetHead().Height)
 	}
 	status.HistoryRanges = convertRanges(synced)

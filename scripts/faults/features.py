@@ -31,7 +31,7 @@ CLIENT_RESTART_SECONDS = 7
 
 
 def list_objects(store: pathlib.Path) -> list[pathlib.Path]:
-    return sorted(path for path in store.glob("blocks/*") if len(path.name.rpartition("-")[2]) == 64)
+    return sorted(path for path in store.glob("blocks/0*") if len(path.name.rpartition("-")[2]) == 64)
 
 
 def is_intact(path: pathlib.Path) -> bool:

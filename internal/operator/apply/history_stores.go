@@ -2,24 +2,102 @@ package apply
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/history"
 )
 
-// SetDefaultHistoryStores sets the history stores of the nodes that any directory adds from now on. Once segments
-// may have been dropped, it refuses to remove the last store, or several. Nothing is deleted from a removed one.
-func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.StoreConfig) error {
+// SetDefaultHistoryStores marks the new ones of stores, and makes stores those of the nodes that any directory adds from
+// now on. It returns stores with their IDs. It refuses what plan.CheckStoreRemoval does. Nothing is deleted from a removed store.
+func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.StoreConfig, destroyedURLs []string) (history.StoreConfig, error) {
+	observed, observeErr := e.GetInventory(ctx)
+	current, err := e.ReadState()
+	if err := errors.Join(observeErr, err); err != nil {
+		return stores, err
+	}
+	previous := current.Settings.HistoryStores
+	if err := plan.CheckStoreRemoval(observed, previous, stores.URLs, destroyedURLs); err != nil {
+		return stores, err
+	}
+	stores.IDs = previous.IDs
+	if stores.IDs, err = e.markStores(ctx, observed, stores, destroyedURLs); err != nil {
+		return stores, err
+	}
+	return stores, e.recordHistoryStores(ctx, current.Settings, stores)
+}
+
+// MarkHistoryStores marks those of the network's history stores that have no marker yet, and gives every node their IDs.
+func (e *Executor) MarkHistoryStores(ctx context.Context) error {
+	observed, observeErr := e.GetInventory(ctx)
+	current, err := e.ReadState()
+	if err := errors.Join(observeErr, err); err != nil {
+		return err
+	}
+	stores := current.Settings.HistoryStores
+	ids, err := e.markStores(ctx, observed, stores, nil)
+	if len(stores.IDs) == len(stores.URLs) || err == nil && maps.Equal(ids, stores.IDs) {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
+	}
+	stores.IDs = ids
+	if err := e.ConfigureNodes(ctx, inventory.ListNames(observed.Filter(isManagedMember)), host.ConfigChange{HistoryStores: stores}); err != nil {
+		e.ReportProgress("the history stores' IDs were not stored on %v", err) // Such a node takes the ID of the marker that it finds.
+	}
+	return e.recordHistoryStores(ctx, current.Settings, stores)
+}
+
+func isManagedMember(status inventory.NodeStatus) bool {
+	return status.IsPresent() && !status.Unmanaged && !status.HostUnreachable
+}
+
+// markStores runs host.MarkStoresTask for one archive node, or for any node of a network without one, and returns the IDs.
+func (e *Executor) markStores(ctx context.Context, observed inventory.Inventory, stores history.StoreConfig, destroyedURLs []string) (map[string]string, error) {
+	candidates := observed.Filter(func(status inventory.NodeStatus) bool { return status.IsPresent() && !status.Unmanaged })
+	if archives := collections.Filter(candidates, func(status inventory.NodeStatus) bool { return status.Archive }); len(archives) > 0 {
+		candidates = archives
+	}
+	err := errors.New("no archive node's host answers")
+	for _, node := range collections.Filter(candidates, isManagedMember) {
+		var marked host.MarkedStores
+		if marked, err = e.callMarkStores(ctx, node.Host, host.MarkStoresRequest{Name: node.Name, Stores: stores, DestroyedURLs: destroyedURLs}); err != nil {
+			err = fmt.Errorf("%s: %w", node.Name, err)
+			continue
+		}
+		for _, url := range slices.Sorted(maps.Keys(marked.Failures)) {
+			e.ReportProgress("%s marks the history store %s once that works, and no node writes to it before: %s", node.Name, url, marked.Failures[url])
+		}
+		return marked.IDs, nil
+	}
+	return nil, fmt.Errorf("mark the history stores, which needs an archive node's disk and an agent of this release: %w", err)
+}
+
+func (e *Executor) callMarkStores(ctx context.Context, address string, request host.MarkStoresRequest) (host.MarkedStores, error) {
+	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout*time.Duration(len(request.Stores.URLs)))
+	defer cancel()
+	target, err := e.ConnectHost(address)
+	if err != nil {
+		return host.MarkedStores{}, err
+	}
+	return host.MarkStoresTask.Call(ctx, target, request)
+}
+
+// recordHistoryStores replaces the stores of previous, and publishes the settings.
+func (e *Executor) recordHistoryStores(ctx context.Context, previous spec.Settings, stores history.StoreConfig) error {
 	var addresses []string
 	err := e.UpdateState(ctx, func(current *spec.State) error {
-		previous := current.Settings.HistoryStores
-		removed := collections.Filter(previous.URLs, func(url string) bool { return !slices.Contains(stores.URLs, url) })
-		if previous.DropsSegments() && (len(removed) > 1 || len(removed) == len(previous.URLs)) {
-			return plan.NewOptionError("%s may hold the only copy of some blocks: add a new store beside it first, and remove one store at a time", removed[0])
+		if !slices.Equal(current.Settings.HistoryStores.URLs, previous.HistoryStores.URLs) {
+			return errors.New("another command has changed the history stores meanwhile: see 'snownet status', and run this one again")
 		}
 		current.Settings.HistoryStores = stores
 		current.Settings.HistoryStoresSetAtUnixMs = max(time.Now().UnixMilli(), current.Settings.HistoryStoresSetAtUnixMs+1)

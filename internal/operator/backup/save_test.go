@@ -19,5 +19,4 @@ func TestIDListThatNoNodeHasComesFromTheLastBackup(t *testing.T) {
 	s := &saver{contents: contents{bucket: bucket, idLists: idLists{}}, sources: &sources{}, earlierIDLists: map[uint64]string{1: key}}
 	require.Equal(t, ids, s.fetchIDList(t.Context(), ancestry.Span{First: 1, Last: 2, Hash: ids.ComputeHash()}))
 	require.Nil(t, s.fetchIDList(t.Context(), ancestry.Span{First: 1, Last: 2, Hash: otherIDs.ComputeHash()}))
-	require.NoError(t, bucket.Close())
 }

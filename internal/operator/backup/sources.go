@@ -33,12 +33,12 @@ type idListRequest struct {
 }
 
 var (
-	readBlocksTask = host.Task[blocksRequest, []byte]{Name: "backup-read-blocks", Run: func(_ context.Context, local *host.Local, request blocksRequest) ([]byte, error) {
+	readBlocksTask = host.Task[blocksRequest, []byte]{Name: "backup-read-blocks", Run: func(ctx context.Context, local *host.Local, request blocksRequest) ([]byte, error) {
 		disk, err := local.InspectDisk(request.Name)
 		if err != nil {
 			return nil, err
 		}
-		return disk.ReadHighestRun(request.Heights, maxSegmentBytes)
+		return disk.ReadHighestRun(ctx, request.Heights, maxSegmentBytes)
 	}}
 	readIDListTask = host.Task[idListRequest, []byte]{Name: "backup-read-ids", Run: func(_ context.Context, local *host.Local, request idListRequest) ([]byte, error) {
 		disk, err := local.InspectDisk(request.Name)

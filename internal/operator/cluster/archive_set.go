@@ -213,6 +213,11 @@ func Discard(ctx context.Context, network *apply.Executor, heights inventory.Hei
 			return nil, err
 		}
 		if missing := heights.Intersect(current.ListMissingHeights()); !force {
+			if stored, err := network.ReadState(); err != nil {
+				return nil, err
+			} else if err := plan.CheckStoresAreObserved(current, stored.Settings.HistoryStores); err != nil && len(missing) > 0 {
+				return nil, fmt.Errorf("%w. Run 'snownet up', or pass --force", err)
+			}
 			if err := checkNoDrainedNodeHolds(ctx, network, current, missing); err != nil {
 				return nil, fmt.Errorf("%w. Run 'snownet up', which copies them to an archive node, or pass --force", err)
 			}

@@ -59,6 +59,7 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 		require(given.Equal(actual) || given.Equal(storedParameters.FieldByIndex(field.Index)), strings.TrimSuffix(field.Tag.Get("json"), ",omitempty"), given, actual)
 	}
 	require(options.RetentionBytes == 0 || options.RetentionBytes == existing.RetentionBytes, "retention bytes", options.RetentionBytes, existing.RetentionBytes)
+	options.HistoryStores.IDs = existing.HistoryStores.IDs // No flag names them.
 	require(len(options.HistoryStores.URLs) == 0 || reflect.DeepEqual(options.HistoryStores, existing.HistoryStores), "history stores", options.HistoryStores, existing.HistoryStores)
 	intervalMs := convertToMs(options.ReceiveInterval)
 	require(intervalMs == 0 || intervalMs == existing.ReceiveIntervalMs, "receive interval (ms)", intervalMs, existing.ReceiveIntervalMs)

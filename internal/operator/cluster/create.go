@@ -93,6 +93,9 @@ func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 		}
 		return resumeCreation(ctx, network)
 	})
+	if err == nil && len(options.HistoryStores.URLs) > 0 {
+		err = network.MarkHistoryStores(ctx)
+	}
 	return hostFailures, err
 }
 

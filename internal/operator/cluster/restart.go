@@ -54,6 +54,8 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 		return nil, plan.NewOptionError("--history-store needs --all, since any node can become an archive node")
 	} else if options.HistoryStores.IsDurable && len(options.HistoryStores.URLs) == 0 {
 		return nil, plan.NewOptionError("--durable-store needs --history-store")
+	} else if len(options.DestroyedStoreURLs) > 0 && len(options.HistoryStores.URLs) == 0 {
+		return nil, plan.NewOptionError("--destroyed-store needs --history-store with each store that the network uses from now on")
 	}
 	if err := options.Verify.Validate(); err != nil {
 		return nil, plan.OptionError{Cause: err}
@@ -119,7 +121,8 @@ func (r *rollout) announceSettings(ctx context.Context) error {
 		}
 	}
 	if len(r.HistoryStores.URLs) > 0 {
-		if err := r.network.SetDefaultHistoryStores(ctx, r.HistoryStores); err != nil {
+		var err error
+		if r.HistoryStores, err = r.network.SetDefaultHistoryStores(ctx, r.HistoryStores, r.DestroyedStoreURLs); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -46,7 +47,7 @@ func configureNodes(ctx context.Context, local *Local, request ConfigureRequest)
 			if err := config.Validate(); err != nil {
 				return err
 			}
-			return local.writeConfig(current, config)
+			return errors.Join(current.writeStoreIDs(request.HistoryStores), local.writeConfig(current, config))
 		})
 		if err != nil {
 			return struct{}{}, err

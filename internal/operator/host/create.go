@@ -97,7 +97,7 @@ func (l *Local) createNode(ctx context.Context, spec NodeSpec, request CreateReq
 	}
 	created.PeerPort = peerPort
 	l.assignAddresses(created, &config, request.AdvertiseHost)
-	if err := l.writeConfig(created, config); err != nil {
+	if err := errors.Join(created.writeStoreIDs(request.HistoryStores), l.writeConfig(created, config)); err != nil {
 		return nil, err
 	}
 	if err := created.create(); err != nil {

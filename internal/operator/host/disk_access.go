@@ -85,8 +85,8 @@ func (d Disk) ListIntactRanges(ctx context.Context) ([]interval.Range, error) {
 }
 
 // ReadHighestRun is history.ReadHighestRun.
-func (d Disk) ReadHighestRun(heights interval.Range, maxBytes int) (encoded []byte, err error) {
-	return history.ReadHighestRun(d.directory, heights, maxBytes)
+func (d Disk) ReadHighestRun(ctx context.Context, heights interval.Range, maxBytes int) (encoded []byte, err error) {
+	return history.ReadHighestRun(ctx, d.directory, heights, maxBytes)
 }
 
 // NewHistoryReader is history.NewReader.

@@ -23,7 +23,7 @@ func (i Inventory) listCopies(names []string, includesLaterBlocks bool) Copies {
 	_, others := i.splitNodes(names)
 	var archived, held []client.HeightRange
 	for _, holder := range filterNodes(others, NodeStatus.keepsHistory) {
-		ranges := slices.Clone(holder.ListHeldHeights())
+		ranges := slices.Clone(holder.ListHeldHeights().Subtract(holder.Detail.UnprovenRanges))
 		if includesLaterBlocks && holder.IsServing() {
 			ranges = append(ranges, client.HeightRange{First: holder.AcceptedHeight + 1, Last: maxHeight})
 		}

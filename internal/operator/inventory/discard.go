@@ -24,6 +24,9 @@ func (i Inventory) CanDiscard(heights Heights) error {
 	heights = heights.Subtract(set.Discarded)
 	var withheldErr error
 	for _, status := range i.Filter(func(status NodeStatus) bool { return status.Detail != nil && status.Health != client.HealthDiverged }) {
+		if unproven := heights.Intersect(status.Detail.UnprovenRanges); len(unproven) > 0 {
+			withheldErr = fmt.Errorf("%w: a history store of %s may hold heights %s; see 'snownet status'", ErrMayBeHeld, status.Name, unproven)
+		}
 		if held := heights.Subtract(heights.Subtract(status.ListHeldHeights().Subtract(status.Detail.UncheckedRanges))); len(held) > 0 {
 			return fmt.Errorf("%w: %s holds heights %s", ErrNotLost, status.Name, held)
 		}

@@ -19,6 +19,12 @@ func TestOnlyLostOrUnprovableHeightsCanBeDiscarded(t *testing.T) {
 	require.ErrorIs(t, current.CanDiscard(Heights{{First: 1, Last: 13}}), ErrNotLost)
 	require.ErrorIs(t, current.CanDiscard(Heights{{First: 31, Last: 31}}), ErrNotAccepted)
 
+	archive.Detail.UnprovenRanges = Heights{{First: 5, Last: 6}}
+	require.ErrorIs(t, current.CanDiscard(Heights{{First: 1, Last: 9}}), ErrMayBeHeld)
+	archive.Detail.UnprovenRanges = Heights{{First: 10, Last: 20}}
+	require.Equal(t, Heights{{First: 21, Last: 30}}, current.listCopies(nil, false).Held)
+	archive.Detail.UnprovenRanges = nil
+
 	archive.Detail.ArchiveSet.Members = []client.Archive{{Name: "unlisted"}}
 	require.ErrorIs(t, current.CanDiscard(Heights{{First: 1, Last: 9}}), ErrMayBeHeld)
 	archive.Detail.ArchiveSet.Members = nil

@@ -46,6 +46,9 @@ func DescribeMissingHeights(current inventory.Inventory, missing inventory.Heigh
 		return fmt.Sprintf("no node that answers holds heights %s; %s may", missing, inventory.FormatNames(holders))
 	}
 	for _, node := range current.Filter(inventory.NodeStatus.IsServing) {
+		if unproven := missing.Intersect(node.Detail.UnprovenRanges); len(unproven) > 0 {
+			return fmt.Sprintf("no node serves heights %s, but a history store of %s may hold heights %s", missing, node.Name, unproven)
+		}
 		if withheld := missing.Intersect(node.Detail.WithheldRanges); len(withheld) > 0 {
 			return fmt.Sprintf("no node serves heights %s, but %s stores heights %s without a proof; see 'snownet adopt-history --help'", missing, node.Name, withheld)
 		}

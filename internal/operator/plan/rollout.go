@@ -51,6 +51,8 @@ type RestartOptions struct {
 	RetentionBytes int64
 	// HistoryStores, if it has any, replaces those of the network.
 	HistoryStores history.StoreConfig
+	// DestroyedStoreURLs name the stores whose objects are gone for good. One that HistoryStores has again gets a new marker.
+	DestroyedStoreURLs []string
 	// Verify, if set, replaces the network's mode of signature checks.
 	Verify chain.Verification
 	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network, or half of that under a high load.

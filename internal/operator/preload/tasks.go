@@ -13,7 +13,6 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/platform/statefile"
-	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -91,7 +90,8 @@ func writeStaging(local *host.Local, sourceName string, neededBytes int64, write
 	staging := getStagingPath(local)
 	genesis, err := local.ReadGenesis()
 	config, configErr := local.ReadNodeConfig(sourceName)
-	if err := errors.Join(err, configErr, statefile.RemoveTree(local.Environment.Files, staging)); err != nil {
+	stores, storesErr := config.ReadStoreConfig()
+	if err := errors.Join(err, configErr, storesErr, statefile.RemoveTree(local.Environment.Files, staging)); err != nil {
 		return err
 	}
 	freeBytes, err := local.Environment.Files.GetFreeBytes(filepath.Dir(staging))
@@ -103,7 +103,7 @@ func writeStaging(local *host.Local, sourceName string, neededBytes int64, write
 	}
 	options := store.Options{
 		Files: local.Environment.Files, Archive: true, RetentionBytes: config.RetentionBytes,
-		Stores: history.StoreConfig{URLs: config.HistoryStores, IsDurable: config.DurableStore}, IsStaged: true,
+		Stores: stores, IsStaged: true,
 	}
 	return store.Use(staging, options, func(staged *store.Store) error { return write(staged, genesis) })
 }

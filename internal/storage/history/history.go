@@ -131,11 +131,11 @@ func mergeRanges(segments []*segment, getHeights func(*segment) interval.Range) 
 	return interval.Merge(ranges)
 }
 
-// ListSyncedRanges returns the stored heights that survive a power loss, in ascending order: the
-// appended ones, which the log can replay, and the backfilled ones that a Sync has covered.
+// ListSyncedRanges returns the stored heights that survive a power loss, in ascending order: the appended ones,
+// which the log can replay, the backfilled ones that a Sync has covered, and those of the proven stubs.
 func (h *History) ListSyncedRanges() []interval.Range {
 	stored := h.ListRanges() // A height is unsynced before it is stored, so this read comes first.
-	return interval.Subtract(stored, *h.unsynced.Load())
+	return interval.Subtract(stored, interval.Merge(*h.unsynced.Load(), h.listUnprovenStubRanges()))
 }
 
 // GetNewestRange returns the last of ListRanges, or the zero Range if the history is empty.

@@ -25,6 +25,8 @@ const (
 	compactionPollInterval = 20 * time.Millisecond
 	// minFreeIndexBytes is the free space below which the index does not grow, so that it leaves the disk to the log.
 	minFreeIndexBytes = 256 << 20
+	// minFreeTieredIndexBytes replaces it while the stores accept objects, since each run then lets larger segments go.
+	minFreeTieredIndexBytes = 32 << 20
 )
 
 // indexState is the index of an archive. Only UpdateIndex changes it.
@@ -127,8 +129,12 @@ func (h *History) UpdateIndex(ctx context.Context) (hasMore bool, err error) {
 	} else if current.IsBusy() {
 		return clock.Sleep(ctx, compactionPollInterval), nil
 	}
-	if freeBytes, err := h.files.GetFreeBytes(h.indexing.directory); err == nil && freeBytes < minFreeIndexBytes {
-		return false, fmt.Errorf("the index waits for %d MiB of free space in %s", minFreeIndexBytes>>20, h.indexing.directory)
+	minFreeBytes := int64(minFreeIndexBytes)
+	if h.tiering.dropsSegments.Load() {
+		minFreeBytes = minFreeTieredIndexBytes
+	}
+	if freeBytes, err := h.files.GetFreeBytes(h.indexing.directory); err == nil && freeBytes < minFreeBytes {
+		return false, fmt.Errorf("the index waits for %d MiB of free space in %s", minFreeBytes>>20, h.indexing.directory)
 	}
 	run := &h.indexing.run
 	run.Reset()

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
+	"rowena.example/snownet/internal/storage/objectstore"
 )
 
 // ListIntactRanges reads a node's whole history, and returns the heights whose checksums match, in any order.
@@ -19,14 +21,19 @@ func ListIntactRanges(ctx context.Context, dataDirectory string) (ranges []inter
 	if err != nil {
 		return nil, err
 	}
-	stores, err := openStoreSet(vfs.OS{}, filepath.Join(dataDirectory, storage.HistoryDirectoryName), StoreConfig{})
+	stores, err := openRecordedStores(ctx, filepath.Join(dataDirectory, storage.HistoryDirectoryName))
 	if err != nil {
 		return nil, err
 	}
 	defer stores.cancel()
+	isProbed := false
 	for _, stored := range segments {
 		if stored.getSuffix() == stubSuffix {
-			if stores.isStubIntact(ctx, stored) {
+			if !isProbed {
+				isProbed = true
+				stores.removeUnmarked()
+			}
+			if stores.isStubIntact(stored) {
 				ranges = append(ranges, stored.getRange())
 			}
 			continue
@@ -47,18 +54,30 @@ func ListIntactRanges(ctx context.Context, dataDirectory string) (ranges []inter
 	return ranges, ctx.Err()
 }
 
-// isStubIntact verifies the file of stub, and reads its object from as many stores as the drop of a segment requires.
-func (s *storeSet) isStubIntact(ctx context.Context, stub *segment) bool {
+// removeUnmarked removes the stores that do not answer, or lack the marker that is recorded for them.
+func (s *storeSet) removeUnmarked() {
+	s.members = slices.DeleteFunc(s.members, func(store *objectStore) bool {
+		_, err := store.listObjects(s.ctx)
+		return err != nil && (!store.isListed || store.getID() != "")
+	})
+}
+
+// isStubIntact verifies the file of stub, and reads its object from a store. It removes each store that fails to answer.
+func (s *storeSet) isStubIntact(stub *segment) bool {
 	return stub.useReadOnly(func() error {
 		for _, err := range stub.verifyChecksums {
 			if err != nil {
 				return err
 			}
 		}
-		if _, intactCount := s.readObject(ctx, s.sortByDelay(), stub.object.Key, s.requiredCopies); intactCount < s.requiredCopies {
-			return storage.ErrStoresUnavailable
+		for _, store := range s.sortByDelay() {
+			if _, err := store.readObject(s.ctx, stub.object.Key, store.getID() != ""); err == nil {
+				return nil
+			} else if !objectstore.IsRepairable(err) && (!errors.Is(err, errUnmarked) || store.getID() != "") {
+				s.members = slices.DeleteFunc(s.members, func(other *objectStore) bool { return other == store })
+			}
 		}
-		return nil
+		return storage.ErrStoresUnavailable
 	}) == nil
 }
 

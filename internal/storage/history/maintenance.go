@@ -43,6 +43,7 @@ type Options struct {
 	RequiresCopies    bool
 	MinBackfillHeight uint64
 	Stores            StoreConfig
+	MarksNewStores    bool
 	IsStaged          bool
 }
 
@@ -68,7 +69,7 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 	if !options.RequiresCopies {
 		h.prunableRanges = []interval.Range{interval.All}
 	}
-	if err := h.load(options.Stores); err != nil {
+	if err := h.load(options); err != nil {
 		return nil, errors.Join(err, h.closeFiles())
 	}
 	h.maintainer.Go(func() {
@@ -84,15 +85,14 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 	return h, nil
 }
 
-func (h *History) load(stores StoreConfig) (err error) {
+func (h *History) load(options Options) (err error) {
 	if err := h.loadSegments(); err != nil {
 		return err
 	}
-	if h.stores, err = openStoreSet(h.files, h.directory, stores); err != nil {
+	if h.stores, err = openStoreSet(h.files, h.directory, options.Stores, options.MarksNewStores, len(*h.stubs.Load()) > 0); err != nil {
 		return err
-	}
-	for _, store := range h.stores.members {
-		store.isNew = store.isNew || len(*h.stubs.Load()) == 0
+	} else if h.HasStores() {
+		h.tiering.offered.Store(&[]interval.Range{interval.All})
 	}
 	if err := h.salvageSuperseded(); err != nil {
 		return err

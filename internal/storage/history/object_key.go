@@ -18,6 +18,15 @@ type BlockObject struct {
 	BlockID chain.Hash
 }
 
+// splitContents is splitObject for data, which must have the heights of o.
+func (o BlockObject) splitContents(data []byte) ([]objectBlock, error) {
+	blocks, err := splitObject(data, o.BlockID)
+	if err == nil && (blocks[0].Height != o.Heights.First || blocks[len(blocks)-1].Height != o.Heights.Last) {
+		return nil, fmt.Errorf("it has heights %d to %d", blocks[0].Height, blocks[len(blocks)-1].Height)
+	}
+	return blocks, err
+}
+
 // FormatBlockObjectPrefix returns the key of an object without the hash of its contents.
 func FormatBlockObjectPrefix(heights interval.Range, blockID chain.Hash) string {
 	return fmt.Sprintf("%s%016d-%016d-%s-", BlockObjectPrefix, heights.First, heights.Last, blockID)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,7 +56,12 @@ func ReadStoredBlock(dataDirectory string, height uint64) (chain.ExecutedBlock, 
 		if !stored.isStub() {
 			return stored.readBlock(ordinal)
 		}
-		payload, err := stored.readFromRecordedStores(ordinal, ordinal)
+		stores, err := openRecordedStores(context.Background(), stored.directory)
+		if err != nil {
+			return chain.ExecutedBlock{}, err
+		}
+		defer stores.cancel()
+		payload, err := stores.readEncoded(stored, ordinal, ordinal)
 		if err != nil {
 			return chain.ExecutedBlock{}, err
 		}
@@ -63,14 +69,13 @@ func ReadStoredBlock(dataDirectory string, height uint64) (chain.ExecutedBlock, 
 	})
 }
 
-// readFromRecordedStores returns the blocks of a stub from one ordinal down to another, for DecodeBlocks.
-func (s *segment) readFromRecordedStores(firstOrdinal, lastOrdinal int) (encoded []byte, err error) {
-	stores, err := openStoreSet(vfs.OS{}, s.directory, StoreConfig{})
-	if err != nil {
-		return nil, err
+// readEncoded returns the blocks of stub between two ordinals, for DecodeBlocks. Once no store answers, it asks none again.
+func (s *storeSet) readEncoded(stub *segment, firstOrdinal, lastOrdinal int) (encoded []byte, err error) {
+	if !s.preferResponsive(stub.object.Key) {
+		s.members = nil
+		return nil, storage.ErrStoresUnavailable
 	}
-	defer stores.cancel()
-	blocks, err := stores.readBlocks(s, firstOrdinal, lastOrdinal)
+	blocks, err := s.readBlocks(stub, firstOrdinal, lastOrdinal)
 	for _, block := range slices.Backward(blocks) {
 		encoded = append(encoded, block.payload...)
 	}

@@ -14,10 +14,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/objectstore/objectstoretest"
 	"rowena.example/snownet/internal/storage/storetest"
 )
+
+func TestToolsAskASilentStoreOnce(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		<-request.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	directory, silentURL := t.TempDir(), "s3://bucket?region=us-east-1&anonymous=true&use_path_style=true&endpoint="+server.URL
+	a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, directory)
+	for !a.IsOnlyInStores(tieredHeight - 30) {
+		a.runUpdates(time.Millisecond)
+	}
+	a.restart(func() { a.options.Stores.URLs = []string{silentURL, "file://" + directory} })
+	intact, err := history.ListIntactRanges(t.Context(), a.directory)
+	require.NoError(t, err)
+	require.Equal(t, a.ListRanges(), interval.Merge(intact))
+	require.EqualValues(t, 1, requestCount.Swap(0))
+
+	a.restart(func() { a.options.Stores.URLs = []string{silentURL} })
+	encoded, err := history.ReadHighestRun(t.Context(), a.directory, interval.Range{First: 1, Last: tieredHeight - 30}, 1<<20)
+	require.NoError(t, err)
+	require.Empty(t, encoded)
+	require.LessOrEqual(t, requestCount.Load(), int64(1))
+}
 
 func TestLookupTakesOneReadOfS3AndASilentStoreBlocksNothingElse(t *testing.T) {
 	endpoint, err := url.Parse(objectstoretest.StartServer(t))

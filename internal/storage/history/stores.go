@@ -1,19 +1,20 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/objectstore"
@@ -26,8 +27,6 @@ const (
 	blockReadTimeout = 4 * time.Second
 	listTimeout      = 15 * time.Second
 	objectTimeout    = time.Minute
-	// maxStoreCalls bounds the calls of one store that are in progress, those that have timed out included.
-	maxStoreCalls = 32
 )
 
 // StoreConfig names the object stores to which an archive node tiers its history.
@@ -36,6 +35,8 @@ type StoreConfig struct {
 	URLs []string `json:"urls"`
 	// IsDurable says that one store alone may hold a block. Otherwise two must.
 	IsDurable bool `json:"is_durable,omitempty"`
+	// IDs has the ID in the marker of each store, by URL. It lacks the stores that no command has marked.
+	IDs map[string]string `json:"ids,omitempty"`
 }
 
 func (c StoreConfig) getRequiredCopies() int {
@@ -51,6 +52,10 @@ func (c StoreConfig) DropsSegments() bool { return len(c.URLs) >= c.getRequiredC
 // storeSet is the stores of a StoreConfig. Its zero value has none.
 type storeSet struct {
 	members []*objectStore
+	// config is what the file at path should hold.
+	config StoreConfig
+	files  vfs.FileSystem
+	path   string
 	// requiredCopies stores must hold a block before the disk may drop it.
 	requiredCopies int
 	// ctx ends with the History.
@@ -58,28 +63,100 @@ type storeSet struct {
 	cancel context.CancelFunc
 }
 
-// openStoreSet records config in directory, or reads the recorded one if config is empty. It accesses no store.
-func openStoreSet(files vfs.FileSystem, directory string, config StoreConfig) (set storeSet, err error) {
-	path, recorded := filepath.Join(directory, storesFileName), StoreConfig{}
+// readStoreConfig returns the StoreConfig that the history in directory records, or the zero value if it has none.
+func readStoreConfig(files vfs.FileSystem, directory string) (recorded StoreConfig, err error) {
+	path := filepath.Join(directory, storesFileName)
 	data, err := vfs.ReadFile(files, path)
 	if err == nil {
 		err = json.Unmarshal(data, &recorded)
 	}
-	if len(config.URLs) == 0 {
-		if config = recorded; err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return set, fmt.Errorf("read %s: %w", path, err)
-		}
-	} else if encoded, _ := json.Marshal(config); !bytes.Equal(encoded, data) {
-		if err := vfs.WriteAtomically(files, path, encoded); err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return StoreConfig{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return recorded, nil
+}
+
+// openStoreSet records config in directory, or reads the recorded one if config is empty. A store for which config
+// has no ID keeps the recorded one. With marksNewStores, one on which no stub may rely gets an ID. It accesses no store.
+func openStoreSet(files vfs.FileSystem, directory string, config StoreConfig, marksNewStores, hasStubs bool) (set storeSet, err error) {
+	recorded, err := readStoreConfig(files, directory)
+	isGiven := len(config.URLs) > 0
+	if !isGiven {
+		if config = recorded; err != nil {
 			return set, err
 		}
 	}
-	set.requiredCopies = config.getRequiredCopies()
-	set.ctx, set.cancel = context.WithCancel(context.Background())
+	marksNewStores = marksNewStores && err == nil // A damaged record may name the store.
+	set = storeSet{config: config, files: files, path: filepath.Join(directory, storesFileName), requiredCopies: config.getRequiredCopies()}
+	set.config.IDs = map[string]string{}
 	for _, url := range config.URLs {
-		set.members = append(set.members, &objectStore{url: url, files: files, isNew: !slices.Contains(recorded.URLs, url), calls: make(chan struct{}, maxStoreCalls)})
+		id, isRecorded := cmp.Or(config.IDs[url], recorded.IDs[url]), slices.Contains(recorded.URLs, url)
+		if id == "" && (!isRecorded || !hasStubs) && marksNewStores {
+			if id, err = requestMarker(files, directory); err != nil {
+				return set, err
+			}
+		}
+		store, err := newObjectStore(files, url, id)
+		if err != nil {
+			return set, err
+		} else if id != "" {
+			set.config.IDs[url] = id
+		}
+		store.isNew = !isRecorded || !hasStubs || id != cmp.Or(recorded.IDs[url], id)
+		set.members = append(set.members, store)
 	}
-	return set, nil
+	set.ctx, set.cancel = context.WithCancel(context.Background())
+	if !isGiven || slices.Equal(config.URLs, recorded.URLs) && config.IsDurable == recorded.IsDurable && maps.Equal(set.config.IDs, recorded.IDs) {
+		return set, nil
+	}
+	return set, set.recordConfig()
+}
+
+// openRecordedStores is openStoreSet for a tool. The set's calls end with ctx, or with its cancel function.
+func openRecordedStores(ctx context.Context, directory string) (storeSet, error) {
+	set, err := openStoreSet(vfs.OS{}, directory, StoreConfig{}, false, false)
+	if err == nil {
+		set.cancel()
+		set.ctx, set.cancel = context.WithCancel(ctx)
+	}
+	return set, err
+}
+
+func (s *storeSet) recordConfig() error {
+	encoded, err := json.Marshal(s.config)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteAtomically(s.files, s.path, encoded)
+}
+
+// preferResponsive makes the store that first returns a byte of key the first of sortByDelay. It reports whether any
+// store has answered. A tool has no earlier reads to go by, and would otherwise wait for a silent store at each call.
+func (s *storeSet) preferResponsive(key string) (hasAnswer bool) {
+	if len(s.members) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	var probes sync.WaitGroup
+	var isAnswered atomic.Bool
+	for _, store := range s.members {
+		probes.Go(func() {
+			_, err := callStore(ctx, store, blockReadTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
+				return bucket.ReadRange(ctx, key, 0, 1)
+			})
+			if err == nil || objectstore.IsRepairable(err) || errors.Is(err, errUnmarked) {
+				isAnswered.Store(true)
+			}
+			if err == nil {
+				cancel()
+			} else {
+				store.readDelay.Store(int64(objectTimeout))
+			}
+		})
+	}
+	probes.Wait()
+	cancel()
+	return isAnswered.Load()
 }
 
 // sortByDelay returns the stores, first those whose last read was fastest.
@@ -125,30 +202,14 @@ func (s *storeSet) readBlocks(stub *segment, firstOrdinal, lastOrdinal int) (blo
 	return nil, fmt.Errorf("%w: %s", storage.ErrStoresUnavailable, err.Error()) // The cause must not match an error of the local disk.
 }
 
-// readObject reads key from one store after another, until copyCount have returned it intact. It returns their number.
-func (s *storeSet) readObject(ctx context.Context, stores []*objectStore, key string, copyCount int) (data []byte, intactCount int) {
-	for _, store := range stores {
-		if intactCount == copyCount {
-			break
-		}
-		read, err := callStore(ctx, store, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) { return bucket.Read(ctx, key) })
-		if store.recordRead(key, 0, err); err == nil {
-			data, intactCount = read, intactCount+1
-			store.clearFault(key)
-			store.isSilent.Store(false)
-		}
-	}
-	return data, intactCount
-}
-
 // objectStore is one history store, and what this process has observed of it.
 type objectStore struct {
-	url   string
-	files vfs.FileSystem
-	// isNew says that no stub had this store when the History was opened. Only then is a missing directory created, since it may be unmounted.
-	isNew  bool
-	bucket atomic.Pointer[objectstore.Bucket]
-	calls  chan struct{}
+	url    string
+	bucket *objectstore.Bucket
+	// id is that of the store's marker, or "" while none is known.
+	id atomic.Pointer[string]
+	// isNew says that no stub had this store when the History was opened, so an object that it lacks is no fault.
+	isNew bool
 	// readDelay is the duration of the last read of a block, or more than any timeout after a failure.
 	readDelay atomic.Int64
 	// responseTime is StoreStatus.ResponseTime.
@@ -156,16 +217,48 @@ type objectStore struct {
 	// isSilent says that the last read of a block has timed out, and isProbed that another is in progress since.
 	isSilent, isProbed atomic.Bool
 
-	// sizes has the objects of the last listing and those written since. Only UpdateStores uses it and the next two fields.
-	sizes map[string]int64
-	// isListed says that the last listing succeeded, and isWritable that no write has failed since.
-	isListed, isWritable bool
+	// Only UpdateStores uses the fields down to mutex. sizes has the objects of the last listing and those written
+	// since, and markedSizes is its value when the store last had its marker.
+	sizes, markedSizes map[string]int64
+	// markerIDs are those of the last listing, which began at listedAt. The first one with id ended at firstMarkedAt.
+	markerIDs               []string
+	listedAt, firstMarkedAt time.Time
+	// isListed says that the last listing succeeded, isMarked that it also had id, and isWritable that no write has failed since.
+	isListed, isMarked, isWritable bool
+	// isAlias says that the store may be an earlier one of its set under another name.
+	isAlias bool
 
-	mutex                      sync.Mutex
-	listErr, readErr, writeErr error
+	mutex                                sync.Mutex
+	listErr, readErr, writeErr, aliasErr error
 	// faultyKeys holds the objects that were missing or damaged, and have not been written or read intact since.
 	faultyKeys map[string]bool
 	status     StoreStatus
+}
+
+func newObjectStore(files vfs.FileSystem, url, id string) (store *objectStore, err error) {
+	store = &objectStore{url: url}
+	store.id.Store(&id)
+	store.bucket, err = objectstore.New(files, url)
+	return store, err
+}
+
+func (s *objectStore) getID() string { return *s.id.Load() }
+
+// readObject returns the object key. With isCopy it also makes it durable, and fails unless the store still has its
+// marker afterwards, since the read may have found the object below a bare mount point.
+func (s *objectStore) readObject(ctx context.Context, key string, isCopy bool) ([]byte, error) {
+	data, err := callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
+		data, err := bucket.Read(ctx, key)
+		if err == nil && isCopy {
+			err = cmp.Or(bucket.Sync(ctx, key), s.checkMarker(ctx))
+		}
+		return data, err
+	})
+	if s.recordRead(key, 0, err); err == nil {
+		s.clearFault(key)
+		s.isSilent.Store(false)
+	}
+	return data, err
 }
 
 // StoreStatus is what a process has observed of one history store.
@@ -179,6 +272,8 @@ type StoreStatus struct {
 	FaultCount, OpenFaultCount int
 	LastFault                  error
 	LastFaultAt                time.Time
+	// ProvenRanges are the heights of the stubs whose objects the store has just listed beside its marker.
+	ProvenRanges []interval.Range
 }
 
 // ListStoreStatuses returns a status for each history store.
@@ -186,7 +281,7 @@ func (h *History) ListStoreStatuses() (statuses []StoreStatus) {
 	for _, store := range h.stores.members {
 		store.mutex.Lock()
 		status := store.status
-		status.URL, status.Err, status.OpenFaultCount = store.url, cmp.Or(store.listErr, store.writeErr, store.readErr), len(store.faultyKeys)
+		status.URL, status.Err, status.OpenFaultCount = store.url, cmp.Or(store.listErr, store.writeErr, store.readErr, store.aliasErr), len(store.faultyKeys)
 		store.mutex.Unlock()
 		status.ResponseTime = time.Duration(store.responseTime.Load())
 		statuses = append(statuses, status)
@@ -194,45 +289,15 @@ func (h *History) ListStoreStatuses() (statuses []StoreStatus) {
 	return statuses
 }
 
-// callStore returns the result of call, or an error after timeout. A read of a directory ignores its context, so call may outlive that.
-func callStore[T any](ctx context.Context, store *objectStore, timeout time.Duration, call func(context.Context, *objectstore.Bucket) (T, error)) (value T, err error) {
+// callStore returns the result of call, or an error after timeout. An object is missing only from a store that has its marker.
+func callStore[T any](ctx context.Context, store *objectStore, timeout time.Duration, call func(context.Context, *objectstore.Bucket) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
 	defer cancel()
-	select {
-	case store.calls <- struct{}{}:
-	case <-ctx.Done():
-		return value, context.Cause(ctx)
+	value, err := call(ctx, store.bucket)
+	if errors.Is(err, objectstore.ErrMissing) {
+		err = cmp.Or(store.checkMarker(ctx), err)
 	}
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		defer func() { <-store.calls }()
-		bucket, err := store.openBucket(ctx)
-		if err == nil {
-			result, err = call(ctx, bucket)
-		}
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		if err == nil || ctx.Err() == nil {
-			return result, err
-		}
-	case <-ctx.Done():
-	}
-	return value, context.Cause(ctx)
-}
-
-// openBucket returns a Bucket that is never closed, since neither kind holds a resource of its own.
-func (s *objectStore) openBucket(ctx context.Context) (*objectstore.Bucket, error) {
-	if bucket := s.bucket.Load(); bucket != nil {
-		return bucket, nil
-	}
-	bucket, err := objectstore.Open(ctx, s.files, s.url, s.isNew)
-	if err == nil {
-		s.bucket.Store(bucket)
-	}
-	return bucket, err
+	return value, err
 }
 
 // recordRead records the result of a read of key. A duration of 0 is that of a whole object, which is not comparable.
@@ -297,3 +362,9 @@ func (s *objectStore) holdsObject(key string) bool {
 	_, isListed := s.sizes[key]
 	return s.isListed && isListed && !s.isFaulty(key)
 }
+
+// provesObject is holdsObject for a store that has its marker.
+func (s *objectStore) provesObject(key string) bool { return s.isMarked && s.holdsObject(key) }
+
+// markFailed keeps UpdateStores from relying on the store until its next listing.
+func (s *objectStore) markFailed() { s.isListed, s.isMarked, s.isWritable = false, false, false }

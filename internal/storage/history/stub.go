@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
@@ -30,6 +31,8 @@ type stubObject struct {
 	bounds []uint32
 	// isLost says that every store lacks an intact copy. The stub's heights then count as missing.
 	isLost atomic.Bool
+	// provenAt is when a store with its marker last listed the object. It is nil or zero while none does.
+	provenAt atomic.Pointer[time.Time]
 }
 
 func (s *segment) isStub() bool { return s.object != nil }
@@ -248,6 +251,29 @@ func (h *History) IsOnlyInStores(height uint64) bool {
 // ListStubRanges returns the heights that are read from the history stores, in ascending order.
 func (h *History) ListStubRanges() []interval.Range {
 	return interval.Subtract(mergeRanges(*h.stubs.Load(), (*segment).getServedRange), h.listLocalRanges())
+}
+
+// listUnprovenStubRanges returns the part of ListStubRanges that no store is known to hold.
+func (h *History) listUnprovenStubRanges() []interval.Range {
+	minProvenAt := time.Now().Add(-proofLifetime)
+	unproven := slices.DeleteFunc(slices.Clone(*h.stubs.Load()), func(stub *segment) bool {
+		provenAt := stub.object.provenAt.Load()
+		return provenAt != nil && provenAt.After(minProvenAt)
+	})
+	if len(unproven) == 0 {
+		return nil
+	}
+	return interval.Subtract(mergeRanges(unproven, (*segment).getServedRange), h.listLocalRanges())
+}
+
+// ListUnprovenRanges returns the heights that are on no disk of this node, and that a history store may hold but is
+// not proven to, in ascending order. They count neither as a copy nor as lost.
+func (h *History) ListUnprovenRanges() []interval.Range {
+	var gaps []interval.Range
+	if offered := h.tiering.offered.Load(); offered != nil && h.IsArchive() {
+		gaps = interval.Subtract(interval.Intersect(*offered, []interval.Range{{First: 1, Last: h.GetNewestRange().Last}}), h.ListRanges())
+	}
+	return interval.Merge(gaps, h.listUnprovenStubRanges())
 }
 
 // listLocalRanges returns the part of ListRanges that needs no store.

@@ -29,12 +29,21 @@ const (
 	// The stores are verified at scrubBytesPerSecond, with scrubPassInterval between two passes.
 	scrubBytesPerSecond = 4 << 20
 	scrubPassInterval   = 10 * time.Second
+	// proofLifetime is how long a listing proves a stub if no later one follows.
+	proofLifetime = time.Minute
+	// Blocks with too few copies in the stores return to the disk while it has minFreeRestoreBytes. Where a stub may
+	// take their place, they leave minFreeBytesBeforeStub to the new blocks, which cannot be dropped meanwhile.
+	minFreeRestoreBytes    = 128 << 20
+	minFreeBytesBeforeStub = 1 << 30
 )
 
 // tieringState is what UpdateStores keeps between its calls. The stores and the stubs hold all that must survive.
 type tieringState struct {
 	// adoptable holds the heights that the stores may supply, and is nil until they were listed.
 	adoptable atomic.Pointer[[]interval.Range]
+	// offered holds the heights for which a store lists an object that may be of this chain. While a store is
+	// not known to have its marker, that is every height.
+	offered atomic.Pointer[[]interval.Range]
 	// dropsSegments says that enough stores were writable in the last round.
 	dropsSegments atomic.Bool
 
@@ -61,6 +70,8 @@ type tieringRound struct {
 	objects []BlockObject
 	// verifiedKeys holds the objects that the round has read back from enough stores.
 	verifiedKeys map[string]bool
+	// freeBytes is the disk's free space when the round began.
+	freeBytes int64
 	// workCount counts the objects that were read or written.
 	workCount int
 }
@@ -72,7 +83,7 @@ func (h *History) HasStores() bool { return len(h.stores.members) > 0 }
 // It holds no lock while it waits for a store. The errors of stores are in ListStoreStatuses, and its own are those of the disk.
 //
 // It uploads each complete object to each store that lacks it. It drops a segment beyond the retention once its blocks are
-// indexed, and it has just read them back from enough stores. By the same test it adopts the blocks that only the stores have.
+// indexed, and it has just read them back from enough stores. It fills the history's gaps from any intact object.
 func (h *History) UpdateStores(ctx context.Context) (hasMore bool, err error) {
 	generation := h.GetGeneration()
 	if !h.HasStores() || !h.IsArchive() || h.GetAccumulator() == nil {
@@ -82,18 +93,22 @@ func (h *History) UpdateStores(ctx context.Context) (hasMore bool, err error) {
 		state.generation, state.listed, state.listedAt = generation, map[string]*listedObject{}, time.Time{}
 	}
 	r := &tieringRound{History: h, ctx: ctx, verifiedKeys: map[string]bool{}}
+	if r.freeBytes, err = h.files.GetFreeBytes(h.directory); err != nil {
+		return false, err
+	}
 	if _, isDue := r.planObject(h.tiering.listOwnHeights(h)); time.Since(h.tiering.listedAt) >= listInterval || isDue && r.hasWritableStore() {
-		r.listStores()
+		err = r.listStores()
 	}
 	r.classifyObjects()
+	r.classifyStubs()
 	for _, step := range []func() error{r.repairObjects, r.uploadObjects, r.dropSegments, r.adoptObjects} {
 		r.workCount = 0
 		err = errors.Join(err, step())
 		hasMore = hasMore || r.workCount >= objectsPerStep
 	}
 	r.scrubObject()
-	r.markLostStubs()
-	h.tiering.dropsSegments.Store(len(r.listTargets("")) >= h.stores.requiredCopies)
+	r.classifyStubs()
+	h.tiering.dropsSegments.Store(len(excludeAliases(r.listTargets(""))) >= h.stores.requiredCopies)
 	return hasMore && err == nil && ctx.Err() == nil, err
 }
 
@@ -115,28 +130,27 @@ func (r *tieringRound) hasWritableStore() bool {
 func (r *tieringRound) canContinue() bool { return r.workCount < objectsPerStep && r.ctx.Err() == nil }
 
 // listStores lists each store, but one that has failed only once in each listInterval.
-func (r *tieringRound) listStores() {
+func (r *tieringRound) listStores() (err error) {
 	isRetryDue := time.Since(r.tiering.listedAt) >= listInterval
 	for _, store := range r.stores.members {
 		if store.isWritable || isRetryDue {
 			r.listStore(store)
+			err = errors.Join(err, r.identifyStore(store))
 		}
 		if key, isFound := store.drawListedFault(); isFound && isRetryDue { // It may have been repaired in place.
-			r.readFromHolders([]*objectStore{store}, key, 1)
+			r.readFromStore(store, key, false)
 		}
 	}
-	if isRetryDue {
+	if r.stores.findAliases(); isRetryDue {
 		r.tiering.listedAt = time.Now()
 	}
+	return err
 }
 
 func (r *tieringRound) listStore(store *objectStore) {
 	startedAt := time.Now()
-	objects, err := callStore(r.ctx, store, listTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]objectstore.Object, error) {
-		return bucket.ListObjects(ctx, BlockObjectPrefix)
-	})
-	store.setError(&store.listErr, err)
-	if store.isListed, store.isWritable = err == nil, err == nil; err != nil {
+	objects, err := store.listObjects(r.ctx)
+	if store.setError(&store.listErr, err); !store.isListed {
 		return
 	}
 	store.responseTime.Store(int64(time.Since(startedAt)) / int64(1+len(objects)/keysPerListing))
@@ -147,14 +161,17 @@ func (r *tieringRound) listStore(store *objectStore) {
 			r.tiering.listed[object.Key] = &listedObject{BlockObject: parsed, isRejected: !isValid}
 		}
 	}
+	if store.sizes = sizes; !store.isMarked {
+		return
+	}
 	expectedSizes := map[string]int64{}
-	for key, size := range store.sizes {
+	for key, size := range store.markedSizes {
 		if object := r.tiering.listed[key]; object != nil && object.isAncestor && !object.isRejected && !store.isFaulty(key) {
 			expectedSizes[key] = size
 		}
 	}
 	for key, size := range sizes {
-		if previous, wasListed := store.sizes[key]; !wasListed || previous != size {
+		if previous, wasListed := store.markedSizes[key]; !wasListed || previous != size {
 			store.clearFault(key) // It may have been put back.
 		}
 	}
@@ -170,12 +187,16 @@ func (r *tieringRound) listStore(store *objectStore) {
 			store.recordFault(key, fmt.Errorf("object %s %w: it has %d bytes, expected %d", key, objectstore.ErrDamaged, size, expected))
 		}
 	}
-	store.sizes = sizes
+	store.markedSizes = sizes
 }
 
-// classifyObjects sets r.objects and the adoptable heights. Stubs need no proof but their own.
+// classifyObjects sets r.objects, and the adoptable and the offered heights. Stubs need no proof but their own.
 func (r *tieringRound) classifyObjects() {
-	objects, adoptable := map[string]BlockObject{}, []interval.Range{}
+	objects := map[string]BlockObject{}
+	var adoptable, offered []interval.Range
+	if !r.stores.isEveryStoreMarked() {
+		offered = append(offered, interval.All)
+	}
 	for _, stub := range *r.stubs.Load() {
 		if heights := stub.getProvenRange(); heights.First <= heights.Last {
 			objects[stub.object.Key] = BlockObject{stub.object.Key, heights, stub.object.BlockID}
@@ -194,12 +215,17 @@ func (r *tieringRound) classifyObjects() {
 		if object.isAncestor {
 			objects[key] = object.BlockObject
 		}
-		if object.Heights.First <= pruneLimit && object.Heights.Last <= newestHeight && len(r.listHolders(key)) >= r.stores.requiredCopies {
+		if len(r.listHolders(key)) == 0 {
+			continue
+		}
+		offered = append(offered, object.Heights)
+		if object.Heights.First <= pruneLimit && object.Heights.Last <= newestHeight && (r.canAdoptAsStub(key) || r.freeBytes >= minFreeRestoreBytes) {
 			adoptable = append(adoptable, interval.Range{First: object.Heights.First, Last: min(object.Heights.Last, pruneLimit)})
 		}
 	}
 	r.objects = slices.SortedFunc(maps.Values(objects), func(a, b BlockObject) int { return cmp.Compare(a.Key, b.Key) })
 	r.tiering.adoptable.Store(new(interval.Subtract(interval.Merge(adoptable), mergeRanges(*r.stubs.Load(), (*segment).getRange))))
+	r.tiering.offered.Store(new(interval.Merge(offered)))
 }
 
 // acceptProofOfStub saves the proof of an object that ends with the proven stub.
@@ -209,8 +235,18 @@ func (r *tieringRound) acceptProofOfStub(stub *segment) {
 	}
 }
 
+// listHolders returns the stores from which key may be read.
 func (r *tieringRound) listHolders(key string) []*objectStore {
 	return slices.DeleteFunc(r.stores.sortByDelay(), func(store *objectStore) bool { return !store.holdsObject(key) })
+}
+
+// listCopies returns the holders of key that count as a copy each.
+func (r *tieringRound) listCopies(key string) []*objectStore {
+	return excludeAliases(slices.DeleteFunc(r.listHolders(key), func(store *objectStore) bool { return !store.isMarked }))
+}
+
+func excludeAliases(stores []*objectStore) []*objectStore {
+	return slices.DeleteFunc(stores, func(store *objectStore) bool { return store.isAlias })
 }
 
 // listTargets returns the stores that lack key, and may accept it.
@@ -218,19 +254,43 @@ func (r *tieringRound) listTargets(key string) []*objectStore {
 	return slices.DeleteFunc(slices.Clone(r.stores.members), func(store *objectStore) bool { return !store.isWritable || store.holdsObject(key) })
 }
 
-// readFromHolders is storeSet.readObject. It does not ask a store again that has failed to answer, until the next listing.
-func (r *tieringRound) readFromHolders(holders []*objectStore, key string, copyCount int) (data []byte, intactCount int) {
+// readFromStore is objectStore.readObject, and returns nil after a failure. A store that has failed to answer is not
+// asked again until the next listing.
+func (r *tieringRound) readFromStore(store *objectStore, key string, isCopy bool) []byte {
+	data, err := store.readObject(r.ctx, key, isCopy)
+	if err == nil {
+		return data
+	} else if !objectstore.IsRepairable(err) {
+		store.markFailed()
+	}
+	return nil
+}
+
+// readFromHolders returns the object key from the first store that has it intact, or nil.
+func (r *tieringRound) readFromHolders(key string) (data []byte) {
+	holders := r.listHolders(key)
+	r.workCount += min(len(holders), 1)
+	for index := 0; index < len(holders) && data == nil; index++ {
+		data = r.readFromStore(holders[index], key, false)
+	}
+	return data
+}
+
+// readBack returns the object key if copyCount distinct stores have it intact and durable, and otherwise nil.
+func (r *tieringRound) readBack(key string, copyCount int) []byte {
+	copies := r.listCopies(key)
+	if len(copies) < copyCount {
+		return nil
+	}
 	r.workCount++
-	for _, store := range holders {
-		if intactCount == copyCount {
-			break
-		} else if read, count := r.stores.readObject(r.ctx, []*objectStore{store}, key, 1); count > 0 {
-			data, intactCount = read, intactCount+1
-		} else if !store.isFaulty(key) {
-			store.isListed, store.isWritable = false, false
+	for _, store := range copies {
+		if data := r.readFromStore(store, key, true); data != nil {
+			if copyCount--; copyCount == 0 {
+				return data
+			}
 		}
 	}
-	return data, intactCount
+	return nil
 }
 
 // encodeObject returns the contents and the key prefix of the object for heights, all of which are on the disk.
@@ -251,12 +311,17 @@ func (r *tieringRound) writeObject(targets []*objectStore, keyPrefix string, dat
 	r.workCount++
 	for _, store := range targets {
 		written, err := callStore(r.ctx, store, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) (string, error) {
+			if err := store.checkMarker(ctx); err != nil {
+				return "", err
+			}
 			return bucket.Write(ctx, keyPrefix, data)
 		})
 		store.setError(&store.writeErr, err)
 		if store.isWritable = err == nil; err == nil {
 			key, store.sizes[written] = written, int64(len(data))
 			store.clearFault(key)
+		} else if errors.Is(err, errUnmarked) {
+			store.markFailed()
 		}
 	}
 	return key
@@ -279,12 +344,12 @@ func (r *tieringRound) repairObjects() error {
 			var err error
 			if data, _, err = r.encodeObject(named.Heights); err != nil {
 				return err
-			} else if keyPrefix+chain.ComputeHash(data).String() != object.Key {
+			} else if objectstore.FormatKey(keyPrefix, data) != object.Key {
 				data = nil
 			}
 		}
-		if holders := r.listHolders(object.Key); data == nil && len(holders) > 0 {
-			data, _ = r.readFromHolders(holders, object.Key, 1)
+		if data == nil {
+			data = r.readFromHolders(object.Key)
 		}
 		if data != nil {
 			r.writeObject(targets, keyPrefix, data)
@@ -338,34 +403,41 @@ func (r *tieringRound) uploadObjects() error {
 	return nil
 }
 
-// verifyObject reads object back from enough stores, and writes a stub for those of its heights up to maxHeight that have none.
-func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64) error {
-	holders := r.listHolders(object.Key)
-	if r.verifiedKeys[object.Key] || len(holders) < r.stores.requiredCopies {
+// splitListedObject returns the blocks in data, which is the listed object key, or nil. It rejects an object whose contents are not what its key states.
+func (r *tieringRound) splitListedObject(key string, data []byte) []objectBlock {
+	listed := r.tiering.listed[key]
+	if listed == nil || data == nil {
 		return nil
 	}
-	data, intactCount := r.readFromHolders(holders, object.Key, r.stores.requiredCopies)
-	if intactCount < r.stores.requiredCopies {
-		return nil
+	blocks, err := listed.splitContents(data)
+	listed.isRejected = listed.isRejected || err != nil
+	return blocks
+}
+
+// verifyObject reads object back from copyCount stores, and writes a stub for those of its heights up to maxHeight
+// that have none. It reports whether the stores had the object, even if the disk has refused a stub.
+func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64, copyCount int) (isVerified bool, err error) {
+	if r.verifiedKeys[object.Key] {
+		return true, nil
+	}
+	data := r.readBack(object.Key, copyCount)
+	if data == nil {
+		return false, nil
 	}
 	object.Heights.Last = min(object.Heights.Last, maxHeight)
 	if missing := interval.Subtract([]interval.Range{object.Heights}, mergeRanges(*r.stubs.Load(), (*segment).getRange)); len(missing) > 0 {
-		named, _ := ParseBlockObject(object.Key)
-		blocks, err := splitObject(data, named.BlockID)
-		if listed := r.tiering.listed[object.Key]; listed == nil {
-			return nil
-		} else if err != nil || blocks[0].Height != named.Heights.First || blocks[len(blocks)-1].Height != named.Heights.Last {
-			listed.isRejected = true
-			return nil
+		blocks := r.splitListedObject(object.Key, data)
+		if blocks == nil {
+			return false, nil
 		}
 		for _, heights := range missing {
-			if err := r.addObjectStub(named, blocks, heights); err != nil {
-				return err
+			if err := r.addObjectStub(r.tiering.listed[object.Key].BlockObject, blocks, heights); err != nil {
+				return true, err
 			}
 		}
 	}
-	r.verifiedKeys[object.Key] = true
-	return nil
+	r.verifiedKeys[object.Key] = copyCount >= r.stores.requiredCopies
+	return true, nil
 }
 
 // addObjectStub lists a stub for heights of object, whose proven contents are blocks.
@@ -392,7 +464,8 @@ func (h *History) GetExcessBytes() (size int64) {
 	return max(0, size-h.getLocalLimit())
 }
 
-// dropSegments replaces the segments beyond getLocalLimit by stubs, oldest first.
+// dropSegments replaces the segments beyond getLocalLimit by stubs, oldest first. A full disk has room for neither a run of
+// the index nor a stub, so there a segment goes first. adoptObjects then writes its stubs, and the index reads the stores.
 func (r *tieringRound) dropSegments() error {
 	segments, indexed, pruneLimit := *r.localSegments.Load(), r.ListIndexedRanges(), r.getPruneLimit()
 	for keptBytes := int64(0); len(segments) > 0; segments = segments[:len(segments)-1] {
@@ -402,13 +475,13 @@ func (r *tieringRound) dropSegments() error {
 	}
 	for _, expired := range segments {
 		heights := expired.getRange()
-		if expired.hasWithheld() || heights.Last > pruneLimit || !containsRange(indexed, heights) {
+		if expired.hasWithheld() || heights.Last > pruneLimit || !containsRange(indexed, heights) && r.freeBytes >= 2*minFreeTieredIndexBytes {
 			continue
 		}
 		var usable []BlockObject
 		var covered []interval.Range
 		for _, object := range r.objects {
-			if object.Heights.First <= heights.Last && heights.First <= object.Heights.Last && len(r.listHolders(object.Key)) >= r.stores.requiredCopies {
+			if object.Heights.First <= heights.Last && heights.First <= object.Heights.Last && len(r.listCopies(object.Key)) >= r.stores.requiredCopies {
 				usable, covered = append(usable, object), append(covered, object.Heights)
 			}
 		}
@@ -417,26 +490,28 @@ func (r *tieringRound) dropSegments() error {
 		} else if !r.canContinue() {
 			return nil
 		}
+		var stubless []interval.Range
 		for _, object := range usable {
-			if err := r.verifyObject(object, pruneLimit); err != nil {
+			if _, err := r.verifyObject(object, pruneLimit, r.stores.requiredCopies); storage.IsDiskFull(err) {
+				stubless = append(stubless, object.Heights)
+			} else if err != nil {
 				return err
 			}
 		}
-		if err := r.removeIfVerified(expired); err != nil {
+		if err := r.removeIfVerified(expired, stubless); err != nil || len(stubless) > 0 {
 			return err
 		}
 	}
 	return nil
 }
 
-// removeIfVerified deletes expired if each of its heights has a stub whose object the round has read back.
-func (r *tieringRound) removeIfVerified(expired *segment) error {
+// removeIfVerified deletes expired if each of its heights is in verified, or has a stub whose object the round has read back.
+func (r *tieringRound) removeIfVerified(expired *segment, verified []interval.Range) error {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	var verified []interval.Range
 	for _, stub := range *r.stubs.Load() {
 		if r.verifiedKeys[stub.object.Key] && !stub.hasWithheld() && stub.damage.Load() == nil {
-			stub.object.isLost.Store(false)
+			r.classifyStub(stub)
 			verified = append(verified, stub.getRange())
 		}
 	}
@@ -455,28 +530,60 @@ func (r *tieringRound) removeIfVerified(expired *segment) error {
 	return errors.Join(r.replaceSegment(expired), r.files.SyncDirectory(r.directory))
 }
 
-// adoptObjects writes stubs for the heights that only the stores have, newest first, since each proves the next.
+// canAdoptAsStub reports whether the object key needs no copy on the disk, or the disk has no room for one.
+func (r *tieringRound) canAdoptAsStub(key string) bool {
+	copyCount := len(r.listCopies(key))
+	return copyCount >= r.stores.requiredCopies || copyCount > 0 && r.stores.config.DropsSegments() && r.freeBytes < minFreeBytesBeforeStub
+}
+
+// listAdoptionGaps returns the heights up to maxHeight that have neither a block nor a stub that may be of use.
+func (r *tieringRound) listAdoptionGaps(maxHeight uint64) []interval.Range {
+	stubs := slices.DeleteFunc(slices.Clone(*r.stubs.Load()), func(stub *segment) bool { return stub.object.isLost.Load() })
+	return interval.Subtract([]interval.Range{{First: 1, Last: maxHeight}}, interval.Merge(r.listLocalRanges(), mergeRanges(stubs, (*segment).getRange)))
+}
+
+// adoptObjects fills the gaps from the stores, newest first, since each object proves the next.
 func (r *tieringRound) adoptObjects() error {
 	pruneLimit := r.getPruneLimit()
-	missing := interval.Subtract([]interval.Range{{First: 1, Last: pruneLimit}}, interval.Merge(r.listLocalRanges(), mergeRanges(*r.stubs.Load(), (*segment).getRange)))
+	gaps := r.listAdoptionGaps(pruneLimit)
 	for _, key := range slices.Backward(slices.Sorted(maps.Keys(r.tiering.listed))) {
 		object := r.tiering.listed[key]
-		if len(missing) == 0 || !r.canContinue() {
+		missing := interval.Intersect(gaps, []interval.Range{object.Heights})
+		if len(gaps) == 0 || !r.canContinue() {
 			break
-		} else if object.isRejected || len(interval.Intersect(missing, []interval.Range{object.Heights})) == 0 ||
-			!object.isAncestor && r.FindAncestorID(object.Heights.Last) != object.BlockID {
+		} else if object.isRejected || len(missing) == 0 || !object.isAncestor && r.FindAncestorID(object.Heights.Last) != object.BlockID {
 			continue
 		}
-		if err := r.verifyObject(object.BlockObject, pruneLimit); err != nil {
+		var isAdopted bool
+		var err error
+		// A height has one stub. The blocks of a lost one return to the disk, from which repairObjects writes its object again.
+		if hasLostStub := len(interval.Intersect(missing, mergeRanges(*r.stubs.Load(), (*segment).getRange))) > 0; !hasLostStub && r.canAdoptAsStub(key) {
+			isAdopted, err = r.verifyObject(object.BlockObject, pruneLimit, min(len(r.listCopies(key)), r.stores.requiredCopies))
+		} else if r.freeBytes >= minFreeRestoreBytes {
+			isAdopted, err = r.restoreObject(key, missing)
+		}
+		if err == nil && isAdopted {
+			gaps, err = r.listAdoptionGaps(pruneLimit), r.ProveWithheld() // The object may link to blocks below it.
+		}
+		if err != nil {
 			return err
-		} else if r.verifiedKeys[key] {
-			missing = interval.Subtract(missing, []interval.Range{object.Heights})
-			if err := r.ProveWithheld(); err != nil { // The stub may link to blocks below it.
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// restoreObject stores the blocks at heights from the object key, which is proven. It reports whether a store had it.
+func (r *tieringRound) restoreObject(key string, heights []interval.Range) (isRestored bool, err error) {
+	data := r.readFromHolders(key)
+	if r.splitListedObject(key, data) == nil || r.GetGeneration() != r.tiering.generation {
+		return false, nil
+	}
+	blocks, err := DecodeBlocks(data)
+	if err != nil {
+		return false, err
+	}
+	r.freeBytes -= int64(len(data))
+	return true, r.storeAncestors(slices.DeleteFunc(blocks, func(block chain.ExecutedBlock) bool { return !interval.Contains(heights, block.Height) }))
 }
 
 // scrubObject reads the next object from each store that lists it, if that is due.
@@ -494,20 +601,37 @@ func (r *tieringRound) scrubObject() {
 	var size int64
 	for _, store := range r.stores.members {
 		if listedSize, isListed := store.sizes[state.scrubbedKey]; isListed && store.isListed {
-			r.readFromHolders([]*objectStore{store}, state.scrubbedKey, 1)
+			r.readFromStore(store, state.scrubbedKey, false)
 			size += listedSize
 		}
 	}
 	state.nextScrubAt = time.Now().Add(time.Duration(size) * time.Second / scrubBytesPerSecond)
 }
 
-// markLostStubs marks the stubs whose object every store has been seen to lack. A silent store changes nothing.
-func (r *tieringRound) markLostStubs() {
-	isEveryStoreListed := !slices.ContainsFunc(r.stores.members, func(store *objectStore) bool { return !store.isListed })
-	for _, stub := range *r.stubs.Load() {
-		isHeld := slices.ContainsFunc(r.stores.members, func(store *objectStore) bool { return store.holdsObject(stub.object.Key) })
-		if isHeld || isEveryStoreListed {
-			stub.object.isLost.Store(!isHeld)
+// classifyStubs calls classifyStub for each stub, and sets each store's StoreStatus.ProvenRanges.
+func (r *tieringRound) classifyStubs() {
+	stubs := *r.stubs.Load()
+	for _, stub := range stubs {
+		r.classifyStub(stub)
+	}
+	for _, store := range r.stores.members {
+		proven := mergeRanges(slices.DeleteFunc(slices.Clone(stubs), func(stub *segment) bool { return !store.provesObject(stub.object.Key) }), (*segment).getServedRange)
+		store.mutex.Lock()
+		store.status.ProvenRanges = proven
+		store.mutex.Unlock()
+	}
+}
+
+// classifyStub decides whether stub is proven, lost or unknown.
+func (r *tieringRound) classifyStub(stub *segment) {
+	var provenAt time.Time
+	isHeld := false
+	for _, store := range r.stores.members {
+		if isHeld = isHeld || store.holdsObject(stub.object.Key); store.provesObject(stub.object.Key) && store.listedAt.After(provenAt) {
+			provenAt = store.listedAt
 		}
+	}
+	if stub.object.provenAt.Store(&provenAt); isHeld || r.stores.isEveryStoreMarked() {
+		stub.object.isLost.Store(!isHeld)
 	}
 }

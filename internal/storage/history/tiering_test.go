@@ -90,7 +90,7 @@ func (unsyncedFile) Sync() error                         { return nil }
 // newTieredArchive stores blocks from firstHeight on.
 func newTieredArchive(t *testing.T, blocks []chain.ExecutedBlock, firstHeight int, isDurable bool, storeDirectories ...string) *tieredArchive {
 	a := &tieredArchive{t: t, directory: t.TempDir(), blocks: blocks, options: store.Options{
-		Files: unsyncedFiles{fullDirectory: new("")}, Archive: true, RetentionBytes: tieredRetention, Stores: history.StoreConfig{IsDurable: isDurable},
+		Files: unsyncedFiles{fullDirectory: new("")}, Archive: true, RetentionBytes: tieredRetention, Stores: history.StoreConfig{IsDurable: isDurable}, MarksNewStores: true,
 	}}
 	for _, directory := range storeDirectories {
 		a.options.Stores.URLs = append(a.options.Stores.URLs, "file://"+directory)
@@ -176,7 +176,7 @@ func (a *tieredArchive) requireWhole() {
 }
 
 func listObjectPaths(t *testing.T, storeDirectory string) []string {
-	paths, err := filepath.Glob(filepath.Join(storeDirectory, history.BlockObjectPrefix, "*"))
+	paths, err := filepath.Glob(filepath.Join(storeDirectory, history.BlockObjectPrefix, "0*"))
 	require.NoError(t, err)
 	return paths
 }
@@ -223,10 +223,11 @@ func TestNewArchiveAdoptsTheStoreAndWritesNothingToIt(t *testing.T) {
 		added.requireWhole()
 		require.Equal(t, paths, listObjectPaths(t, directory))
 
-		// One copy in a store that is not durable leaves the blocks to a backfill.
+		// One copy in a store that is not durable is too few, so the blocks return to the disk.
 		cautious := newTieredArchive(t, blocks, tieredHeight-12, false, directory)
 		cautious.runUpdates(2 * time.Second)
-		require.Equal(t, []interval.Range{{First: 1, Last: tieredHeight - 13}}, cautious.ListBackfillRanges())
+		require.Empty(t, cautious.ListStubRanges())
+		cautious.requireWhole()
 	})
 }
 
@@ -412,7 +413,7 @@ func TestToolsReadTheStubsOfAStoppedNode(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, a.blocks[5].Bytes(), block.Bytes())
 		for last := uint64(tieredHeight); last > 0; {
-			encoded, err := history.ReadHighestRun(a.directory, interval.Range{First: 1, Last: last}, 1<<20)
+			encoded, err := history.ReadHighestRun(t.Context(), a.directory, interval.Range{First: 1, Last: last}, 1<<20)
 			require.NoError(t, err)
 			run, err := history.DecodeBlocks(encoded)
 			require.NoError(t, err)

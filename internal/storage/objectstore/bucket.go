@@ -2,6 +2,7 @@
 //
 // The key of an object ends in the SHA-256 hash of its contents, and Read checks it. So two writers
 // of one key write the same bytes, and damage is never returned as data. A Bucket is safe for concurrent use.
+// Each of its calls has a timeout, and is repeated after a failure.
 package objectstore
 
 import (
@@ -11,12 +12,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -37,6 +44,12 @@ var (
 // maxObjectBytes is above the size of the largest table of accounts.
 const maxObjectBytes = 8 << 30
 
+// abortTimeout bounds the request that deletes the parts of a failed upload.
+const abortTimeout = 2 * time.Second
+
+// schemePattern matches a location that begins like a URL.
+var schemePattern = regexp.MustCompile(`^(?i:s3|file):|^[A-Za-z][A-Za-z0-9+.-]*:/`)
+
 // s3Parameters are those of s3blob.URLOpener. None holds a secret.
 var s3Parameters = []string{
 	"region", "endpoint", "use_path_style", "s3ForcePathStyle", "hostname_immutable", "disable_https", "profile", "anonymous", "dualstack", "fips", "accelerate",
@@ -44,12 +57,15 @@ var s3Parameters = []string{
 	"rate_limiter_capacity", "request_checksum_calculation", "response_checksum_validation", "awssdk",
 }
 
-// Bucket is an open object store.
+// Bucket is an object store. It holds no resource that needs closing.
 type Bucket struct {
-	blobs *blob.Bucket
 	files vfs.FileSystem
-	// directory is empty for S3.
+	// Either directory or s3URL is set.
 	directory string
+	s3URL     *url.URL
+	// blobs is nil before the first call, and after one that has failed.
+	blobs atomic.Pointer[blob.Bucket]
+	calls chan struct{}
 }
 
 // parseLocation returns the directory of a path or a file:// URL, or else an s3:// URL. No error repeats a URL, which may hold a secret.
@@ -57,9 +73,9 @@ func parseLocation(location string) (directory string, bucket *url.URL, err erro
 	switch parsed, err := url.Parse(location); {
 	case location == "":
 		return "", nil, errors.New("the directory's path is empty")
-	case !strings.Contains(location, "://"):
+	case !strings.Contains(location, "://") && !schemePattern.MatchString(location):
 		return location, nil, nil
-	case err != nil:
+	case err != nil || !strings.Contains(location, "://"):
 		return "", nil, errors.New("the URL is malformed, expected file:///PATH or s3://BUCKET/PREFIX?region=REGION&endpoint=URL")
 	case parsed.Scheme == fileblob.Scheme && (parsed.User != nil || parsed.Host != "" || parsed.Path == "" || parsed.RawQuery != "" || parsed.Fragment != ""):
 		return "", nil, errors.New("the URL must be file:// and an absolute path, such as file:///srv/backup")
@@ -121,62 +137,120 @@ func normalizeLocation(location string) (string, error) {
 	return (&url.URL{Scheme: fileblob.Scheme, Path: directory}).String(), err
 }
 
-// Open opens a directory's path, a file:// URL or an s3:// URL. With mayCreate it creates a missing directory.
+// New returns the Bucket at a directory's path, a file:// URL or an s3:// URL, without accessing it.
 // Writes to a directory go through files.
+func New(files vfs.FileSystem, location string) (*Bucket, error) {
+	directory, s3URL, err := parseLocation(location)
+	return &Bucket{files: files, directory: directory, s3URL: s3URL, calls: make(chan struct{}, maxCalls)}, err
+}
+
+// Open is New, and fails unless a directory exists. With mayCreate it creates a missing one.
 func Open(ctx context.Context, files vfs.FileSystem, location string, mayCreate bool) (*Bucket, error) {
-	directory, bucket, err := parseLocation(location)
+	b, err := New(files, location)
 	if err != nil {
 		return nil, err
-	} else if bucket != nil {
-		return openS3(ctx, bucket)
 	}
-	if mayCreate {
-		if err := files.MakeDirectory(directory); err != nil {
+	if mayCreate && b.directory != "" {
+		if err := files.MakeDirectory(b.directory); err != nil {
 			return nil, err
 		}
 	}
-	// fileblob does not list a root that is a symbolic link.
-	if directory, err = filepath.EvalSymlinks(directory); err != nil {
-		return nil, err
-	}
-	blobs, err := fileblob.OpenBucket(directory, &fileblob.Options{Metadata: fileblob.MetadataDontWrite})
-	return &Bucket{blobs, files, directory}, err
+	_, err = callBucket(ctx, b, func(attempt) (struct{}, error) { return struct{}{}, nil })
+	return b, err
 }
 
-func openS3(ctx context.Context, location *url.URL) (*Bucket, error) {
+func (b *Bucket) openBlobs(ctx context.Context) (blobs *blob.Bucket, err error) {
+	if blobs = b.blobs.Load(); blobs != nil {
+		return blobs, nil
+	} else if b.s3URL != nil {
+		blobs, err = openS3(ctx, *b.s3URL)
+	} else {
+		blobs, err = fileblob.OpenBucket(b.directory, &fileblob.Options{Metadata: fileblob.MetadataDontWrite})
+	}
+	if err == nil {
+		b.blobs.Store(blobs)
+	}
+	return blobs, err
+}
+
+func openS3(ctx context.Context, location url.URL) (*blob.Bucket, error) {
 	// The SDK would log a warning for each partial read, which has no checksum. The hash in the key replaces that.
 	query := location.Query()
 	query.Set("response_checksum_validation", "when_required")
 	location.RawQuery = query.Encode()
-	blobs, err := new(s3blob.URLOpener).OpenBucketURL(ctx, location)
+	blobs, err := new(s3blob.URLOpener).OpenBucketURL(ctx, &location)
 	// The opener ignores the URL's path.
 	if prefix := strings.Trim(location.Path, "/"); err == nil && prefix != "" {
 		blobs = blob.PrefixedBucket(blobs, prefix+"/")
 	}
-	return &Bucket{blobs: blobs}, err
+	return blobs, err
 }
 
-// Close releases the Bucket's connections.
-func (b *Bucket) Close() error { return b.blobs.Close() }
+// FormatKey returns the key under which Write stores data.
+func FormatKey(keyPrefix string, data []byte) string {
+	return keyPrefix + chain.ComputeHash(data).String()
+}
 
 // Write durably stores data under keyPrefix and its hash, unless an intact copy is there. It returns the key.
 func (b *Bucket) Write(ctx context.Context, keyPrefix string, data []byte) (key string, err error) {
-	key = keyPrefix + chain.ComputeHash(data).String()
-	if err := b.checkObject(ctx, key); !IsRepairable(err) {
-		return key, err
+	key = FormatKey(keyPrefix, data)
+	_, err = callBucket(ctx, b, func(a attempt) (none struct{}, err error) {
+		if err := b.checkObject(a, key); err == nil {
+			return none, b.syncObject(key)
+		} else if !IsRepairable(err) {
+			return none, err
+		}
+		if a.extendTimeout(time.Duration(len(data)/minWriteBytesPerSecond) * time.Second); b.s3URL != nil {
+			err = uploadObject(a, key, data)
+		} else { // fileblob syncs nothing, and its files are readable by all users.
+			err = statefile.Write(b.files, filepath.Join(b.directory, key), data)
+		}
+		return none, b.convertError("write object", key, err)
+	})
+	return key, err
+}
+
+// uploadObject replaces the uploader of s3blob, which would send the abort of a multipart upload with the canceled context.
+func uploadObject(a attempt, key string, data []byte) error {
+	var client *s3.Client
+	a.blobs.As(&client)
+	return a.blobs.WriteAll(a.ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream", BeforeWrite: func(as func(any) bool) error {
+		var uploader *transfermanager.Client
+		as(&uploader)
+		*uploader = *transfermanager.New(client, func(options *transfermanager.Options) {
+			options.RequestChecksumCalculation, options.FailTimeout = client.Options().RequestChecksumCalculation, abortTimeout
+		})
+		return nil
+	}})
+}
+
+// Sync makes the object key survive a power loss. A read may find a file whose writer ended before it had synced it.
+func (b *Bucket) Sync(ctx context.Context, key string) error {
+	_, err := callBucket(ctx, b, func(attempt) (struct{}, error) { return struct{}{}, b.syncObject(key) })
+	return err
+}
+
+func (b *Bucket) syncObject(key string) error {
+	if b.s3URL != nil {
+		return nil
 	}
-	if b.directory != "" { // fileblob syncs nothing, and its files are readable by all users.
-		err = statefile.Write(b.files, filepath.Join(b.directory, key), data)
-	} else {
-		err = b.blobs.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	filePath := filepath.Join(b.directory, key)
+	file, err := b.files.Open(filePath, vfs.ReadOnly)
+	if err != nil {
+		return err
 	}
-	return key, b.convertError("write object", key, err)
+	return errors.Join(file.Sync(), file.Close(), b.files.SyncDirectory(filepath.Dir(filePath)))
 }
 
 // checkObject is Read in constant memory, without the contents.
-func (b *Bucket) checkObject(ctx context.Context, key string) error {
+func (b *Bucket) checkObject(a attempt, key string) error {
+	reader, err := a.blobs.NewReader(a.ctx, key, nil)
+	if err != nil {
+		return b.convertError("read object", key, err)
+	}
+	defer func() { _ = reader.Close() }() // The reads have reported any error.
 	hasher := sha256.New()
-	if err := b.blobs.Download(ctx, key, hasher, nil); err != nil {
+	if _, err := io.Copy(hasher, progressReader{a, reader}); err != nil {
 		return b.convertError("read object", key, err)
 	}
 	return checkHash(key, chain.Hash(hasher.Sum(nil)))
@@ -203,7 +277,11 @@ func (b *Bucket) Read(ctx context.Context, key string) ([]byte, error) {
 
 // ReadRange returns length bytes of the object key from offset on, or all for length -1, with one request. The caller must verify them.
 func (b *Bucket) ReadRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	reader, err := b.blobs.NewRangeReader(ctx, key, offset, length, nil)
+	return callBucket(ctx, b, func(a attempt) ([]byte, error) { return b.readRange(a, key, offset, length) })
+}
+
+func (b *Bucket) readRange(a attempt, key string, offset, length int64) ([]byte, error) {
+	reader, err := a.blobs.NewRangeReader(a.ctx, key, offset, length, nil)
 	if err != nil {
 		return nil, b.convertError("read object", key, err)
 	}
@@ -217,7 +295,7 @@ func (b *Bucket) ReadRange(ctx context.Context, key string, offset, length int64
 		return nil, fmt.Errorf("object %s %w: it has %d bytes, expected at most %d", key, ErrDamaged, length, int64(maxObjectBytes))
 	}
 	data := make([]byte, length)
-	_, err = io.ReadFull(reader, data)
+	_, err = io.ReadFull(progressReader{a, reader}, data)
 	return data, b.convertError("read object", key, err)
 }
 
@@ -227,20 +305,43 @@ type Object struct {
 	Size int64
 }
 
-// ListObjects returns the objects whose keys begin with keyPrefix, in ascending order. It omits files that are no objects.
-func (b *Bucket) ListObjects(ctx context.Context, keyPrefix string) (listed []Object, err error) {
+// ListObjects returns the objects directly below keyPrefix, which ends in a slash, in ascending order. It omits the names
+// that do not end in a hash. Those that remain may still be stray files, so the caller must skip a key that it cannot parse.
+func (b *Bucket) ListObjects(ctx context.Context, keyPrefix string) ([]Object, error) {
+	list := b.listDirectory
+	if b.s3URL != nil {
+		list = b.listS3
+	}
+	listed, err := callBucket(ctx, b, func(a attempt) ([]Object, error) { return list(a, keyPrefix) })
 	hashLength := len(chain.Hash{}.String())
-	for objects := b.blobs.List(&blob.ListOptions{Prefix: keyPrefix}); ; {
-		object, err := objects.Next(ctx)
+	return slices.DeleteFunc(listed, func(object Object) bool {
+		return new(chain.Hash).UnmarshalText([]byte(object.Key[max(0, len(object.Key)-hashLength):])) != nil
+	}), err
+}
+
+func (b *Bucket) listS3(a attempt, keyPrefix string) (listed []Object, err error) {
+	for objects := a.blobs.List(&blob.ListOptions{Prefix: keyPrefix}); ; a.extendTimeout(0) {
+		object, err := objects.Next(a.ctx)
 		if errors.Is(err, io.EOF) {
-			return listed, b.checkDirectory()
+			return listed, nil
 		} else if err != nil {
 			return nil, b.convertError("list", keyPrefix, err)
 		}
-		if new(chain.Hash).UnmarshalText([]byte(object.Key[max(0, len(object.Key)-hashLength):])) == nil {
-			listed = append(listed, Object{object.Key, object.Size})
-		}
+		listed = append(listed, Object{object.Key, object.Size})
 	}
+}
+
+// listDirectory does not use fileblob, whose listing omits whatever it fails to read.
+func (b *Bucket) listDirectory(_ attempt, keyPrefix string) (listed []Object, err error) {
+	directory := filepath.Join(b.directory, keyPrefix)
+	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil, b.checkDirectory()
+	}
+	entries, err := b.files.ListFiles(directory)
+	for _, entry := range entries {
+		listed = append(listed, Object{keyPrefix + entry.Name, entry.Size})
+	}
+	return listed, err
 }
 
 // checkDirectory tells a directory that is gone from an empty one, which fileblob does not.

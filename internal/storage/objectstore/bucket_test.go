@@ -17,7 +17,6 @@ import (
 func openTestBucket(t *testing.T, location string) *Bucket {
 	bucket, err := Open(t.Context(), vfs.OS{}, location, true)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, bucket.Close()) })
 	return bucket
 }
 
@@ -25,7 +24,7 @@ func checkBucketContract(t *testing.T, bucket *Bucket) {
 	ctx, data := t.Context(), []byte("contents")
 	key, err := bucket.Write(ctx, "kind/name-", data)
 	require.NoError(t, err)
-	require.NoError(t, bucket.blobs.WriteAll(ctx, "kind/.DS_Store", nil, nil))
+	require.NoError(t, bucket.blobs.Load().WriteAll(ctx, "kind/.DS_Store", nil, nil))
 	keys, err := bucket.ListObjects(ctx, "kind/")
 	require.NoError(t, err)
 	require.Equal(t, []Object{{key, int64(len(data))}}, keys)
@@ -37,7 +36,7 @@ func checkBucketContract(t *testing.T, bucket *Bucket) {
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 
-	require.NoError(t, bucket.blobs.WriteAll(ctx, key, []byte("Contents"), nil))
+	require.NoError(t, bucket.blobs.Load().WriteAll(ctx, key, []byte("Contents"), nil))
 	_, err = bucket.Read(ctx, key)
 	require.ErrorIs(t, err, ErrDamaged)
 	_, err = bucket.Write(ctx, "kind/name-", data)
@@ -46,7 +45,7 @@ func checkBucketContract(t *testing.T, bucket *Bucket) {
 	require.NoError(t, err)
 	require.Equal(t, data, repaired)
 
-	require.NoError(t, bucket.blobs.Delete(ctx, key))
+	require.NoError(t, bucket.blobs.Load().Delete(ctx, key))
 	_, err = bucket.Read(ctx, key)
 	require.ErrorIs(t, err, ErrMissing)
 }
@@ -70,7 +69,8 @@ func TestObjectInADirectoryIsPrivate(t *testing.T) {
 
 func TestInvalidLocationIsRefused(t *testing.T) {
 	for location, expected := range map[string]string{
-		"": "empty", "gs://bucket": `scheme "gs"`, "file://relative/path": "absolute path", filepath.Join(t.TempDir(), "absent"): "no such file",
+		"": "empty", "gs://bucket": `scheme "gs"`, "file://relative/path": "absolute path", "s3:/bucket/prefix": "malformed", "s3:bucket": "malformed", "gs:/bucket": "malformed",
+		filepath.Join(t.TempDir(), "absent"): "no such file",
 	} {
 		_, err := Open(t.Context(), vfs.OS{}, location, false)
 		require.ErrorContains(t, err, expected)

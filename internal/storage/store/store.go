@@ -37,6 +37,8 @@ type Options struct {
 	MinBackfillHeight uint64
 	// Stores are those to which an archive tiers its history. The default is those of the last Open.
 	Stores history.StoreConfig
+	// MarksNewStores says that an operator has just named Stores, so those without an ID on which no stub relies get a marker.
+	MarksNewStores bool
 	// IsStaged says that no node runs on the history, so its newest blocks may be tiered although no snapshot covers them.
 	IsStaged bool
 	// LogSegmentBytes is the size at which the log starts a new file.
@@ -126,7 +128,8 @@ func (s *Store) openParts() (err error) {
 	}
 	historyOptions := history.Options{
 		Files: files, Archive: s.options.Archive, RetentionBytes: s.options.RetentionBytes,
-		RequiresCopies: s.options.RequiresCopies, MinBackfillHeight: s.options.MinBackfillHeight, Stores: s.options.Stores, IsStaged: s.options.IsStaged,
+		RequiresCopies: s.options.RequiresCopies, MinBackfillHeight: s.options.MinBackfillHeight, Stores: s.options.Stores,
+		MarksNewStores: s.options.MarksNewStores, IsStaged: s.options.IsStaged,
 	}
 	if s.History, err = history.Open(filepath.Join(s.directory, storage.HistoryDirectoryName), historyOptions, s.Snapshots, damagedFiles); err != nil {
 		return err

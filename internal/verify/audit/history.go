@@ -10,6 +10,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/verify/finding"
 )
 
@@ -106,6 +107,11 @@ func (a *auditor) checkHistory() error {
 		case silentArchive != "":
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: silentArchive, Height: gap.First},
 				"no node that answers stores heights %d to %d: start the archive node %s", gap.First, gap.Last, silentArchive)
+		case slices.ContainsFunc(archiveStatuses, func(status client.Status) bool {
+			return len(inventory.Heights{gap}.Intersect(status.UnprovenRanges)) > 0
+		}):
+			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: answeringArchive, Height: gap.First},
+				"no node that answers stores heights %d to %d, but a history store may: see 'snownet status'", gap.First, gap.Last)
 		case answeringArchive != "" && len(holders) > 0:
 			a.findings.recordMissingEvidence(checkHistory, finding.Location{Node: holders[0], Height: gap.First},
 				"no node that answers stores heights %d to %d: start or drain %s, which may store them (such nodes in all: %d)", gap.First, gap.Last, holders[0], len(holders))

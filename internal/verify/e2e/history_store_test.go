@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/backup"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -172,12 +175,11 @@ func TestRunningNetworkGetsAStoreAndMovesToAnother(t *testing.T) {
 	height := n.waitForTieredHistory("n0").AcceptedHeight
 	expected := n.scanStatement("n0", 7, height)
 	n.startCommand("restart --all --history-store %s --durable-store", second).expectExit(2, "may hold the only copy")
+	n.runCommand("restart --all --history-store %s", first)
+	n.startCommand("restart --all --history-store %s", second).expectExit(2, "may hold the only copy")
 	n.runCommand("restart --all --history-store %s --history-store %s", first, second)
-	n.waitUntil(func() error {
-		if copied, all := len(listBlockObjects(t, second)), len(listBlockObjects(t, first)); copied < all {
-			return fmt.Errorf("the second store has %d of %d objects", copied, all)
-		}
-		return nil
+	n.waitForStatus("n0", "copy its objects to the second store", func(status client.Status) bool {
+		return len(status.HistoryStores) == 2 && len(inventory.Heights(status.TieredRanges).Subtract(status.HistoryStores[1].ProvenRanges)) == 0
 	})
 	require.Empty(t, n.getStatus("n0").Warnings)
 	n.runCommand("restart --all --history-store %s --durable-store", second)
@@ -185,6 +187,58 @@ func TestRunningNetworkGetsAStoreAndMovesToAnother(t *testing.T) {
 	n.runCommand("add --archive")
 	require.Equal(t, "file://"+second, n.waitForTieredHistory("n4").HistoryStores[0].URL)
 	require.Equal(t, expected, n.readStatement("n0 n4", 7, 500, height))
+}
+
+func TestUnmountedStoreBlocksDiscardUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
+	n.runCommand("generate --nodes 4 --history-store %s --durable-store %s", directory, prunedChainFlags)
+	n.runCommand("up")
+	tiered := inventory.Heights(n.waitForTieredHistory("n0").TieredRanges)
+	require.NoError(t, errors.Join(os.Rename(directory, directory+".volume"), os.Mkdir(directory, 0o700)))
+	n.runCommand("fault wipe n0")
+	n.startCommand("discard 1-5").expectExit(1, "may not be lost")
+	n.runCommand("up --history-store %s --durable-store", directory)
+	n.waitForStatus("n0", "miss the marker", func(status client.Status) bool {
+		return len(status.UnprovenRanges) > 0 && strings.Contains(fmt.Sprint(status.Warnings), "lacks its marker")
+	})
+	n.startCommand("discard 1-5").expectExit(1, "a history store of n0 may hold")
+	require.NoError(t, os.Remove(directory), "the mount point is not empty")
+
+	// The replacement has the objects, but no marker.
+	require.NoError(t, os.Rename(directory+".volume", directory))
+	markers, _ := filepath.Glob(filepath.Join(directory, history.BlockObjectPrefix, ".store-*"))
+	require.Len(t, markers, 1)
+	require.NoError(t, os.Remove(markers[0]))
+	n.runCommand("restart --all --destroyed-store %s --history-store %[1]s --durable-store", directory)
+	n.waitForStatus("n0", "prove the store's blocks", func(status client.Status) bool {
+		return len(tiered.Subtract(status.HistoryRanges)) == 0 && len(status.UnprovenRanges) == 0 && status.HistoryStores[0].IsHealthy()
+	})
+}
+
+func TestRecoveryKeepsTheBlocksThatOnlyTheStoreHolds(t *testing.T) {
+	t.Parallel()
+	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
+	n.runCommand("up --nodes 5 --accounts %d --history-store %s --durable-store", accountCount, directory)
+	n.waitForBlocks("n4", 1)
+	n.runCommand("fault kill n4")
+	n.runCommand("backup %s", directory)
+	clone := newNetwork(t)
+	clone.runCommand("restore %s --nodes 1", directory)
+	clone.runCommand("backup %s.clone", directory)
+	paid := decodeOutput[client.Result](n.runCommand("transfer --from 6 --to 5 --amount 7"))
+	saved := decodeOutput[backup.Report](n.runCommand("backup %s", directory))
+	for _, path := range listBlockObjects(t, directory+".clone") {
+		require.NoError(t, os.Rename(path, filepath.Join(directory, history.BlockObjectPrefix, filepath.Base(path))))
+	}
+	n.runCommand("fault wipe n0 n1 n2 n3")
+
+	require.NoError(t, os.Rename(directory, directory+".volume"))
+	n.startCommand("recover --yes").expectExit(1, "may hold newer blocks")
+	require.NoError(t, os.Rename(directory+".volume", directory))
+	n.startCommand("recover --yes").expectExit(1, saved.BlockID.String())
+	n.runCommand("recover --yes --keep %s", saved.BlockID)
+	require.Equal(t, paid.Height, n.waitForResult("n4", paid.ID).Height)
 }
 
 func TestObjectThatTheOnlyStoreLosesIsReportedAndGivesNoAnswer(t *testing.T) {

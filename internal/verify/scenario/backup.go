@@ -33,7 +33,7 @@ func (d *fileDecoder) checkBackupKeys() error {
 func useBackup(ctx context.Context, scenario *Scenario, use func(*objectstore.Bucket) error) error {
 	bucket, err := objectstore.Open(ctx, vfs.OS{}, scenario.BackupLocation, false)
 	if err == nil {
-		err = errors.Join(use(bucket), bucket.Close())
+		err = use(bucket)
 	}
 	if err != nil {
 		return fmt.Errorf("the scenario's backup: %w", err)

@@ -1,0 +1,54 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/storage/history"
+)
+
+// CheckStoreRemoval returns an error if a store of previous that is in neither keptURLs nor destroyedURLs may hold
+// the only copy of a block: each archive node must report that the kept stores hold every block that its disk lacks.
+func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig, keptURLs, destroyedURLs []string) error {
+	removed := collections.Filter(previous.URLs, func(url string) bool { return !slices.Contains(keptURLs, url) && !slices.Contains(destroyedURLs, url) })
+	if len(removed) == 0 {
+		return nil
+	}
+	refuse := func(format string, arguments ...any) error {
+		return NewOptionError("%s may hold the only copy of some blocks: %s. If it is gone for good, name it with --destroyed-store", removed[0], fmt.Sprintf(format, arguments...))
+	}
+	// The nodes drop further segments until they restart.
+	if previous.DropsSegments() && (len(removed) > 1 || len(removed) == len(previous.URLs)) {
+		return refuse("add a new store beside it first, and remove one store at a time")
+	}
+	for _, status := range current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsPresent() }) {
+		if !status.HasHistoryReport() {
+			return refuse("start the archive node %s", status.Name)
+		}
+		uncopied := inventory.NewHeights(slices.Concat(status.Detail.TieredRanges, status.Detail.UnprovenRanges)).Subtract(current.GetArchiveSet().Discarded)
+		for _, store := range status.Detail.HistoryStores {
+			if slices.Contains(keptURLs, store.URL) {
+				uncopied = uncopied.Subtract(store.ProvenRanges)
+			}
+		}
+		if len(uncopied) > 0 {
+			return refuse("%s has not seen heights %s in a store that stays, so keep it beside a new one until this command succeeds", status.Name, uncopied)
+		}
+	}
+	return nil
+}
+
+// CheckStoresAreObserved returns an error that matches inventory.ErrMayBeHeld if the network has stores, and no archive node reports on them.
+func CheckStoresAreObserved(current inventory.Inventory, stores history.StoreConfig) error {
+	for _, url := range stores.URLs {
+		if !slices.ContainsFunc(current.Nodes, func(status inventory.NodeStatus) bool {
+			return status.HasHistoryReport() && status.Detail.Archive && slices.ContainsFunc(status.Detail.HistoryStores, func(store client.HistoryStore) bool { return store.URL == url })
+		}) {
+			return fmt.Errorf("%w: no archive node has listed the history store %s", inventory.ErrMayBeHeld, url)
+		}
+	}
+	return nil
+}
