@@ -110,7 +110,11 @@ func (m *manifest) write(ctx context.Context, bucket *objectstore.Bucket) (key s
 	if err != nil {
 		return "", err
 	}
-	return bucket.Write(ctx, fmt.Sprintf("%s%016d-%s-", manifestPrefix, m.Head.Height, m.Head.BlockID), encoded)
+	return bucket.Write(ctx, formatManifestPrefix(m.Head.Height, m.Head.BlockID), encoded)
+}
+
+func formatManifestPrefix(height uint64, blockID chain.Hash) string {
+	return fmt.Sprintf("%s%016d-%s-", manifestPrefix, height, blockID)
 }
 
 func readManifest(ctx context.Context, bucket *objectstore.Bucket, key string) (decoded manifest, err error) {
@@ -134,16 +138,18 @@ type listedBackup struct {
 	blockID chain.Hash
 }
 
-// listBackups returns the backups in bucket, the highest last.
+// listBackups returns the backups in bucket, the highest last. It skips every other file, such as the temporary one of a killed backup.
 func listBackups(ctx context.Context, bucket *objectstore.Bucket) (backups []listedBackup, err error) {
 	objects, err := bucket.ListObjects(ctx, manifestPrefix)
 	for _, object := range objects {
 		key := object.Key
 		listed, blockID := listedBackup{key: key}, ""
 		if _, err := fmt.Sscanf(key, manifestPrefix+"%d-%64s-", &listed.height, &blockID); err != nil || listed.blockID.UnmarshalText([]byte(blockID)) != nil {
-			return nil, fmt.Errorf("%s is not named %sHEIGHT-BLOCKID-HASH", key, manifestPrefix)
+			continue
 		}
-		backups = append(backups, listed)
+		if len(key) == len(formatManifestPrefix(listed.height, listed.blockID))+len(chain.Hash{}.String()) {
+			backups = append(backups, listed)
+		}
 	}
 	return backups, err
 }

@@ -84,6 +84,9 @@ func Save(ctx context.Context, network *apply.Executor, bucket *objectstore.Buck
 	} else if other != nil {
 		return nil, fmt.Errorf("it holds a backup of block %d (%s), which is no proven ancestor of this network's head, as after a restore or a recovery: pass another location", other.height, other.blockID)
 	}
+	if err := s.repairBackups(ctx, earlier); err != nil {
+		return nil, err
+	}
 	debug.FreeOSMemory() // The accounts that follow are outside the heap, so they would start no collection.
 	if err := s.saveNetworkFiles(ctx, fileNames); err != nil {
 		return nil, err
@@ -136,13 +139,38 @@ func (s *saver) copyBlocks(ctx context.Context, heights interval.Range) error {
 	}
 	for _, node := range s.sources.nodes {
 		for _, missing := range slices.Backward(s.listMissingHeights(heights)) {
-			// The copied blocks may prove a reusable segment, whose heights the next node must not supply.
-			if err := cmp.Or(s.copyFromNode(ctx, node, missing), reuseSegments()); err != nil {
-				return err
+			for _, part := range s.splitAboveReusable(missing) {
+				segmentCount := len(s.Segments)
+				for _, remaining := range slices.Backward(s.listMissingHeights(part)) {
+					if err := s.copyFromNode(ctx, node, remaining); err != nil {
+						return err
+					}
+				}
+				// The copied blocks may prove a reusable segment, whose heights no node must supply.
+				if len(s.Segments) > segmentCount {
+					if err := reuseSegments(); err != nil {
+						return err
+					}
+				}
 			}
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// splitAboveReusable returns the parts of heights, highest first, that end where a reusable segment does.
+func (s *saver) splitAboveReusable(heights interval.Range) (parts []interval.Range) {
+	firstHeights := []uint64{heights.First}
+	for _, stored := range s.reusable {
+		if stored.Key != "" && heights.First <= stored.LastHeight && stored.LastHeight < heights.Last {
+			firstHeights = append(firstHeights, stored.LastHeight+1)
+		}
+	}
+	slices.Sort(firstHeights)
+	for _, first := range slices.Backward(slices.Compact(firstHeights)) {
+		parts, heights.Last = append(parts, interval.Range{First: first, Last: heights.Last}), first-1
+	}
+	return parts
 }
 
 // addListedSegments appends to s.reusable the other objects with blocks, which archive nodes may have uploaded, highest first.
@@ -181,16 +209,11 @@ func (s *saver) reuseSegment(ctx context.Context, stored *segment, heights inter
 		return nil
 	}
 	s.addSegment(*stored)
-	return nil
+	return s.bucket.Sync(ctx, stored.Key)
 }
 
-// copyFromNode copies missing from the top. It stops above a reusable segment that has just become proven.
+// copyFromNode copies missing from the top.
 func (s *saver) copyFromNode(ctx context.Context, node inventory.NodeStatus, missing interval.Range) error {
-	for _, stored := range s.reusable {
-		if stored.LastHeight < missing.Last {
-			missing.First = max(missing.First, stored.LastHeight+1)
-		}
-	}
 	readMissing := func() []byte {
 		if missing.First > missing.Last {
 			return nil

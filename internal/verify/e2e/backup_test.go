@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -131,6 +132,27 @@ func TestDamagedOrIncompleteBackupIsRefused(t *testing.T) {
 	original.runCommand("backup %s", location)
 	restored.runCommand("restore %s --nodes 1", location)
 	require.FileExists(t, filepath.Join(restored.directory, "customers.json"))
+}
+
+func TestRepeatedBackupRepairsEarlierOnesBesideAGapAndStrayFiles(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	n.runCommand("generate --nodes 4 %s", prunedChainFlags)
+	require.NoError(t, os.Remove(n.listFiles("n0", "history/*.sealed")[5]))
+	n.runCommand("up")
+	lost := n.waitForStatus("n0", "report the gap", func(status client.Status) bool { return len(status.LostRanges) == 1 }).LostRanges[0]
+	n.runCommand("discard %d-%d", lost.First, lost.Last)
+	first := decodeOutput[backup.Report](n.runCommand("backup %s", location))
+
+	n.runCommand("drain n0") // Its successor's files have other boundaries.
+	paths := listBlockObjects(t, location)
+	require.NoError(t, errors.Join(os.Truncate(paths[4], 10), os.Remove(paths[8]), os.Truncate(paths[9], 10)))
+	manifests, _ := filepath.Glob(filepath.Join(location, "manifests", "*"))
+	for _, name := range []string{"._" + filepath.Base(manifests[0]), "." + filepath.Base(manifests[0]) + "123", filepath.Base(manifests[0]) + "0"} {
+		require.NoError(t, os.WriteFile(filepath.Join(location, "manifests", name), nil, 0o600))
+	}
+	n.runCommand("backup %s", location)
+	newNetwork(t).runCommand("restore %s --nodes 1 --height %d", location, first.Height)
 }
 
 func TestBackupFailsWhileTheOnlyCopyOfABlockIsUnreachable(t *testing.T) {
