@@ -62,6 +62,8 @@ const (
 	ConflictKeepUnknown
 	// ConflictKeepAmbiguous means that several branches contain Options.Keep.
 	ConflictKeepAmbiguous
+	// ConflictStored means that the history stores continue the kept branch in several ways, or in an unknown epoch.
+	ConflictStored
 )
 
 func (c Conflict) String() string {
@@ -72,6 +74,7 @@ func (c Conflict) String() string {
 		ConflictFork:          "the nodes hold different chains",
 		ConflictKeepUnknown:   "no branch that can be kept is proven to contain the block of --keep",
 		ConflictKeepAmbiguous: "several branches contain the block of --keep",
+		ConflictStored:        "the history stores hold blocks that may be those of a clone or of an abandoned branch",
 	}[c]
 }
 

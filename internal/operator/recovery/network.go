@@ -164,7 +164,7 @@ func Recover(ctx context.Context, network *apply.Executor, options Options) (*Re
 
 // planRecovery sets the report's Plan. Before it settles for a new epoch, it looks for validators that still run.
 func (r *recoverer) planRecovery(ctx context.Context) error {
-	if err := r.surveyBranch(ctx); err != nil {
+	if err := r.surveyKeptBranch(ctx); err != nil {
 		return err
 	}
 	planErr := r.buildPlan(ctx)
@@ -183,6 +183,7 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 			}
 			return r.searchWithoutQuorum(ctx)
 		},
+		func() (bool, error) { return r.copyFromStores(ctx) },
 	} {
 		if len(r.nodes) == 0 || !errors.Is(planErr, ErrNoSurvivors) && (planErr != nil || !r.report.StartsEpoch) {
 			break

@@ -56,6 +56,7 @@ var (
 func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
 		surveyTask, proofTask, heardSequencesTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
+		listStoreTask, readStoreTask,
 	}
 }
 

@@ -1,0 +1,80 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/storetest"
+)
+
+// newStoredObject returns an object with blocks, which ascend.
+func newStoredObject(blocks ...chain.ExecutedBlock) *storedObject {
+	top, data := blocks[len(blocks)-1], history.EncodeBlocks(storetest.ReverseBlocks(blocks))
+	return &storedObject{
+		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, "file:///store",
+		func(context.Context) ([]byte, error) { return data, nil },
+	}
+}
+
+// copyFromObjects is recoverer.copyFromStores for n0, and returns that disk's height afterwards.
+func (n *testNetwork) copyFromObjects(objects ...*storedObject) (height uint64, err error) {
+	ctx := n.t.Context()
+	tree, err := readStoredTree(ctx, objects, n.surveyNodes()[0].Head)
+	require.NoError(n.t, err)
+	tip, err := tree.chooseTip([]uint32{0}, n.keepID)
+	if err == nil {
+		err = copyStoredBranch(ctx, n, "n0", tip, n.keepID)
+	}
+	return n.surveyNodes()[0].Height, err
+}
+
+func TestStoredBlocksExtendTheSurvivorUpToAGap(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	n.runNode(0, 5)
+	damaged := newStoredObject(n.blocks[31:35]...)
+	damaged.read = func(context.Context) ([]byte, error) { return nil, nil }
+	height, err := n.copyFromObjects(newStoredObject(n.blocks[35:]...), damaged, newStoredObject(n.blocks[9:31]...), newStoredObject(n.blocks[1:13]...))
+	require.NoError(t, err)
+	require.EqualValues(t, 30, height)
+	n.recoverChain(false)
+	n.requireEpoch(1, 31, "n0")
+}
+
+func TestStoredBlockWithAForgedTransferIsNeverAccepted(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.runNode(0, 5)
+	forged, err := n.states[6].Clone().Apply(n.buildBlockWith(7, chain.Transfer{Payment: chain.Payment{To: 1, Amount: 1, Nonce: 7}}))
+	require.NoError(t, err)
+	object := newStoredObject(n.blocks[6], forged)
+	_, err = n.copyFromObjects(object)
+	require.ErrorContains(t, err, "--keep "+n.blocks[6].ID.String())
+	n.keepID = n.blocks[6].ID
+	height, err := n.copyFromObjects(object)
+	require.NoError(t, err)
+	require.EqualValues(t, 6, height)
+}
+
+func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
+	for _, ownHeight := range []int{7, 9} {
+		n := newTestNetwork(t, ownHeight)
+		n.runNode(0, 5)
+		block, _ := n.states[7].Build(nil, chain.Header{Epoch: 9, Proposer: 1}, ListEpochChanges(n.states[7], n.genesis.Validators[:1]), nil)
+		cloned, err := n.states[7].Clone().Apply(block)
+		require.NoError(t, err)
+		objects := []*storedObject{newStoredObject(append(slices.Clone(n.blocks[1:8]), cloned)...), newStoredObject(n.blocks[1:]...)}
+		height, err := n.copyFromObjects(objects...)
+		require.EqualValues(t, 5, height)
+		require.ErrorContains(t, err, cloned.ID.String())
+		require.ErrorContains(t, err, n.blocks[ownHeight].ID.String())
+		n.keepID = n.blocks[ownHeight].ID
+		height, err = n.copyFromObjects(objects...)
+		require.NoError(t, err)
+		require.EqualValues(t, ownHeight, height)
+	}
+}
