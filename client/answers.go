@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 )
 
@@ -78,6 +79,11 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 	entry, result := sent.entry, event.Result
 	answer := Answer{Result: *result, Node: s.node.Name, Attempts: entry.attempts, FirstNode: entry.firstNode.Name, LastSentAt: p.createdAt.Add(entry.lastSentAt)}
 	isLatestSend := entry.holder == s && entry.sendIndex == event.Index
+	if result.hasOutcome() && result.ID != "" && !result.belongsTo(entry.transfer.Payment) {
+		s.cancel(fmt.Errorf("%w: line %d got the result of %s", errForeignAnswer, event.Index, result.ID))
+		p.discardResult(entry, &Result{}, isLatestSend, now)
+		return Answer{}, nil
+	}
 	if result.hasOutcome() {
 		answer.Position = s.position
 		err := s.request.addAnswer(answer.ChainView)

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -86,30 +87,33 @@ func (c *Client) WithoutChainChecks() *Client {
 
 // Submit sends one transfer, and waits up to wait (at most 30 s) for it to be decided.
 func (c *Client) Submit(ctx context.Context, transfer Transfer, wait time.Duration) (Result, error) {
-	return postTransfers[Result](ctx, c, transfer, wait)
+	return postTransfers(ctx, c, transfer, []Transfer{transfer}, wait, func(result Result) []Result { return []Result{result} })
 }
 
 // SubmitBatch sends 1 to 1,000 transfers, waits up to wait for all to be decided, and returns their
 // results in order. If one is invalid, the node takes none, and Error.Index names it. If the node
 // takes only some, or stops waiting for them, Error.Results says which may still take effect.
 func (c *Client) SubmitBatch(ctx context.Context, transfers []Transfer, wait time.Duration) ([]Result, error) {
-	return postTransfers[[]Result](ctx, c, transfers, wait)
+	return postTransfers(ctx, c, transfers, transfers, wait, func(results []Result) []Result { return results })
 }
 
 // GetTransfer looks up a transfer by its ID. CodeNotFound means that this node neither holds the
 // transfer nor has seen its nonce used.
 func (c *Client) GetTransfer(ctx context.Context, id string) (Result, error) {
-	return getJSON[Result](ctx, c, "/v1/transfers/"+url.PathEscape(id), url.Values{})
+	result, err := getJSON[Result](ctx, c, "/v1/transfers/"+url.PathEscape(id), url.Values{})
+	return matchAnswer(result, err, "id", result.ID, strings.ToLower(id))
 }
 
 // GetAccount returns the account at index.
 func (c *Client) GetAccount(ctx context.Context, index uint32) (Account, error) {
-	return getJSON[Account](ctx, c, fmt.Sprintf("/v1/accounts/%d", index), url.Values{})
+	account, err := getJSON[Account](ctx, c, fmt.Sprintf("/v1/accounts/%d", index), url.Values{})
+	return matchAnswer(account, err, "index", account.Index, index)
 }
 
 // ListAccounts returns up to limit (at most 100,000) accounts, starting at index from.
 func (c *Client) ListAccounts(ctx context.Context, from uint32, limit int) (AccountPage, error) {
-	return getJSON[AccountPage](ctx, c, "/v1/accounts", url.Values{"from": {fmt.Sprint(from)}, "limit": {strconv.Itoa(limit)}})
+	page, err := getJSON[AccountPage](ctx, c, "/v1/accounts", url.Values{"from": {fmt.Sprint(from)}, "limit": {strconv.Itoa(limit)}})
+	return matchAnswer(page, err, "from", page.From, from)
 }
 
 // GetSupply returns the sum of all balances at one height.
@@ -162,12 +166,23 @@ func (c *Client) StreamHeaders(ctx context.Context, from, to uint64) iter.Seq2[B
 	}
 }
 
-func postTransfers[T any](ctx context.Context, c *Client, payload any, wait time.Duration) (result T, err error) {
+// postTransfers sends payload, which is transfers or its only element.
+func postTransfers[T any](ctx context.Context, c *Client, payload any, transfers []Transfer, wait time.Duration, listResults func(T) []Result) (answer T, err error) {
 	body, err := json.Marshal(payload)
 	if err != nil {
-		return result, fmt.Errorf("encode transfers: %w", err)
+		return answer, fmt.Errorf("encode transfers: %w", err)
 	}
-	return callChain[T](ctx, c, http.MethodPost, "/v1/transfers", url.Values{"wait": {wait.String()}}, bytes.NewReader(body))
+	answer, err = callChain[T](ctx, c, http.MethodPost, "/v1/transfers", url.Values{"wait": {wait.String()}}, bytes.NewReader(body))
+	results := listResults(answer)
+	if apiError, ok := errors.AsType[*Error](err); ok && apiError.Results != nil {
+		results = apiError.Results
+	} else if err != nil {
+		return answer, err
+	}
+	if !slices.EqualFunc(results, transfers, func(result Result, transfer Transfer) bool { return result.belongsTo(transfer.Payment) }) {
+		return *new(T), fmt.Errorf("POST %s/v1/transfers: %w: its results have other IDs than the transfers", c.baseURL, errForeignAnswer)
+	}
+	return answer, err
 }
 
 func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (T, error) {
@@ -219,12 +234,17 @@ func (r *trackedRequest) checkAnswer(answer any) (err error) {
 		if typed.Unconfirmed {
 			return newUnconfirmedError(fmt.Sprint("block ", typed.Height), typed.AcceptedHeight)
 		}
+		return r.addAnswer(typed.ChainView) // It has the block's own position.
 	case *StatementPage:
 		if typed.Unconfirmed {
 			return newUnconfirmedError("the statement", typed.AcceptedHeight)
 		}
 	}
-	return r.addAnswer(answer.(interface{ getChainView() ChainView }).getChainView())
+	view := answer.(interface{ getChainView() ChainView }).getChainView()
+	if !bool(view.Unconfirmed) && view.Position.Height < r.proven.Height {
+		return fmt.Errorf("%w: its position is %q, expected %s or later", errForeignAnswer, view.Position, r.proven)
+	}
+	return r.addAnswer(view)
 }
 
 func newUnconfirmedError(subject string, acceptedHeight uint64) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 )
 
 // DefaultStatementLimit and MaxStatementLimit count the transfers of one StatementPage.
@@ -59,7 +61,15 @@ func buildStatementRequest(account uint32, after string, limit int) (path string
 // begin with the chain if it is "". A page may be short although it HasMore. A stalled node's page is CodeUnavailable.
 func (c *Client) GetStatement(ctx context.Context, account uint32, after string, limit int) (StatementPage, error) {
 	path, query := buildStatementRequest(account, after, limit)
-	return getJSON[StatementPage](ctx, c, path, query)
+	page, err := getJSON[StatementPage](ctx, c, path, query)
+	return matchFirstPage(page, err, account, after)
+}
+
+// matchFirstPage is matchAnswer for the first page that a request for the statement of account gets.
+func matchFirstPage(page StatementPage, err error, account uint32, after string) (StatementPage, error) {
+	heightText, _, _ := strings.Cut(cmp.Or(after, "1"), "-")
+	page, err = matchAnswer(page, err, "from_height", fmt.Sprint(page.FromHeight), strings.TrimLeft(heightText, "0"))
+	return matchAnswer(page, err, "account", page.Account, account)
 }
 
 // FollowStatement yields one result of GetStatement after another, and waits for new blocks until ctx ends. An idle account
@@ -75,7 +85,7 @@ func (c *Client) FollowStatement(ctx context.Context, account uint32, after stri
 			return
 		}
 		defer closeBody(response)
-		for decoder := json.NewDecoder(response.Body); ; {
+		for decoder, isFirst := json.NewDecoder(response.Body), true; ; isFirst = false {
 			var line struct {
 				StatementPage
 				Code    string `json:"code"`
@@ -88,6 +98,9 @@ func (c *Client) FollowStatement(ctx context.Context, account uint32, after stri
 				err = &Error{StatusCode: response.StatusCode, Code: line.Code, Message: line.Message, AcceptedHeight: line.AcceptedHeight}
 			case err == nil:
 				err = request.checkAnswer(&line.StatementPage)
+			}
+			if isFirst {
+				_, err = matchFirstPage(line.StatementPage, err, account, after)
 			}
 			if err != nil {
 				yield(StatementPage{}, fmt.Errorf("statement stream of %s: %w", c.baseURL, err))

@@ -60,7 +60,18 @@ func init() {
 }
 
 // convertError returns the answer for an error of this package or of the Backend.
+// Only a confirmed node says that an account or a key is wrong, since any other may lack the blocks that make it right.
 func (s *Server) convertError(err error) *apiError {
+	failure := s.classifyError(err)
+	if failure.Code == client.CodeUnknownAccount || failure.Code == client.CodeBadSignature || failure.Code == client.CodeKeyReplaced {
+		if state := s.getCurrentState().State; !state.IsConfirmed {
+			return newUnavailableError(state)
+		}
+	}
+	return failure
+}
+
+func (s *Server) classifyError(err error) *apiError {
 	if failure, ok := errors.AsType[*apiError](err); ok {
 		return failure
 	}

@@ -2,7 +2,8 @@
 
 from .client import Client
 from .errors import ChainReplacedError, OutcomeUnknownError, RefusedError, SnownetError, UnavailableError
-from .payouts import FileNonceStore, NonceStore, Payer, Payout
+from .nonce_store import FileNonceStore, NonceStore, Payout
+from .payouts import Payer
 from .responses import Account, Network, Result, StatementEntry, StatementPage
 from .signing import Signer, Transaction
 

@@ -1,21 +1,29 @@
-"""Calls the HTTP API with failover."""
+"""Calls the HTTP API with failover.
+
+An answer counts only if it proves itself: it comes from a confirmed node, at the request's position or later, and names what was
+asked for. An error counts only if it is a node's own document. Anything else is a failed attempt, which may have taken effect.
+"""
 
 import json
+import os
 import ssl
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
-from os import PathLike
 from typing import Self, TypeVar
+from urllib.parse import urlencode
 
-import httpx
+import httpcore
 
-from .errors import ChainReplacedError, OutcomeUnknownError, RefusedError, UnavailableError
+from .errors import ChainReplacedError, OutcomeUnknownError, RefusedError, SnownetError, UnavailableError
 from .position import PositionTracker
+from .process_local import ProcessLocal
 from .responses import Account, Document, Network, Result, StatementEntry, StatementPage, parse_account, parse_network, parse_result, parse_statement_page
 from .signing import Transaction
+from .transport import create_pool, start_timeout
 
 _T = TypeVar("_T")
+_Query = dict[str, str | None]
 
 # In seconds. A node holds a submission for _SUBMISSION_WAIT, a read for 2 s, and an idle statement stream for 5 s.
 _SUBMISSION_WAIT = 1
@@ -24,35 +32,60 @@ _STREAM_TIMEOUT = 8.0
 _MAX_ATTEMPT_TIMEOUT = 40.0
 _ROUND_INTERVAL = 0.25
 
+# A document of another shape than the API's raises one of these.
+_SHAPE_ERRORS = (ValueError, KeyError, TypeError, AttributeError)
+
 
 class _AttemptError(Exception):
     """An attempt without a final answer. `code` is set for an error that every correct node would repeat."""
 
-    def __init__(self, message: str, *, code: str | None = None, may_take_effect: bool = True, is_on_chain: bool = False, retry_after: float = 0) -> None:
+    def __init__(self, message: str, *, code: str | None = None, may_take_effect: bool = True, is_on_chain: bool = False, is_timeout: bool = False) -> None:
         super().__init__(message)
-        self.code, self.may_take_effect, self.is_on_chain, self.retry_after = code, may_take_effect, is_on_chain, retry_after
+        self.code, self.may_take_effect, self.is_on_chain, self.is_timeout = code, may_take_effect, is_on_chain, is_timeout
+        self.retry_after = 0
 
 
-def _parse_error(response: httpx.Response) -> _AttemptError:
+def _parse_error(response: httpcore.Response) -> _AttemptError:
     try:
         document = json.loads(response.read())
-        code, message = document["code"], document["message"]
-    except (ValueError, KeyError, TypeError):
-        return _AttemptError(f"HTTP {response.status_code} without an error document, perhaps from a proxy")
-    if response.is_client_error and response.status_code != 429:
-        return _AttemptError(message, code=code, may_take_effect=False)
-    may_take_effect = any(result["status"] != "refused" for result in document.get("results", []))
-    return _AttemptError(message, may_take_effect=may_take_effect, retry_after=float(response.headers.get("Retry-After", 0)))
+        # A proxy's JSON may have a code too, but no accepted_height.
+        code, message, _ = document["code"], document["message"], document["accepted_height"]
+        may_take_effect = any(result["status"] != "refused" for result in document.get("results", []))
+        error = _AttemptError(message, code=code if 400 <= response.status < 500 and response.status != 429 else None, may_take_effect=may_take_effect)
+    except _SHAPE_ERRORS:
+        error = _AttemptError(f"HTTP {response.status} without a node's error document, perhaps from a proxy")
+    error.retry_after = max((int(value) for name, value in response.headers if name.lower() == b"retry-after" and value.isdigit()), default=0)
+    return error
+
+
+def _read_lines(response: httpcore.Response) -> Iterator[bytes]:
+    rest = b""
+    for chunk in response.iter_stream():
+        *lines, rest = (rest + chunk).split(b"\n")
+        yield from lines
+
+
+def _check_field(document: Document, name: str, expected: object) -> Document:
+    if document[name] != expected:
+        raise _AttemptError(f"the answer belongs to another request: its {name} is {document[name]!r}, expected {expected!r}")
+    return document
+
+
+def _parse_page(document: Document, account: int, after: str | None) -> StatementPage:
+    """Parses the first page that a request for the statement of `account` after the cursor `after` gets."""
+    _check_field(document, "from_height", int((after or "1").partition("-")[0]))
+    return parse_statement_page(_check_field(document, "account", account))
 
 
 class Client:
-    """Calls the nodes at `endpoints` in turn until one gives a confirmed answer, for at most `timeout` seconds. Threads can share it.
+    """Calls the nodes at `endpoints` in turn until one gives a confirmed answer, for at most `timeout` seconds.
 
-    `token` and `ca_file` are for a network with TLS. `position` is a value of `Client.position` that the program has stored.
+    Threads can share it, and a forked process can go on using it. `token` and `ca_file` are for a network with TLS.
+    `position` is a value of `Client.position` that the program has stored.
     """
 
     def __init__(
-        self, endpoints: Sequence[str], *, token: str | None = None, ca_file: str | PathLike[str] | None = None, position: str | None = None, timeout: float = 60
+        self, endpoints: Sequence[str], *, token: str | None = None, ca_file: str | os.PathLike[str] | None = None, position: str | None = None, timeout: float = 60
     ) -> None:
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError("endpoints must be a list of at least one URL")
@@ -64,12 +97,10 @@ class Client:
         self._preferred_index = 0
         self._tracker = PositionTracker(position)
         self._timeout = timeout
-        self._http = httpx.Client(
-            headers={} if token is None else {"Authorization": f"Bearer {token.strip()}"},
-            verify=ssl.create_default_context(cafile=ca_file),
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=256),
-            trust_env=False,
-        )
+        self._headers = [("Content-Type", "application/json"), *([] if token is None else [("Authorization", f"Bearer {token.strip()}")])]
+        ssl_context = ssl.create_default_context(cafile=ca_file)
+        self._pool = ProcessLocal(lambda: create_pool(ssl_context))
+        self._is_closed = False
 
     def __enter__(self) -> Self:
         return self
@@ -78,7 +109,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._http.close()
+        self._is_closed = True
+        self._pool.get_value().close()
 
     @property
     def position(self) -> str | None:
@@ -90,84 +122,98 @@ class Client:
         self._tracker.forget_position()
 
     def get_network(self) -> Network:
-        return parse_network(self._read_document("/v1/network", {}))
+        return self._read_answer("/v1/network", {}, parse_network)
 
     def get_account(self, account: int) -> Account:
-        return parse_account(self._read_document(f"/v1/accounts/{account:d}", {}))
+        return self._read_answer(f"/v1/accounts/{account:d}", {}, lambda document: parse_account(_check_field(document, "index", account)))
 
     def find_account(self, opening_key: str) -> int | None:
         """Returns the index of the account that was opened with `opening_key`, even if it has another key now."""
         if not opening_key:
             raise ValueError("opening_key is empty; expected 64 hexadecimal digits")
-        changes = self._read_document("/v1/account-changes", {"kind": "open_account", "public_key": opening_key})["changes"]
-        return changes[0]["to"] if changes else None
+
+        def parse_index(document: Document) -> int | None:
+            return next((_check_field(change, "public_key", opening_key.lower())["to"] for change in document["changes"]), None)
+
+        return self._read_answer("/v1/account-changes", {"kind": "open_account", "public_key": opening_key}, parse_index)
 
     def get_statement(self, account: int, *, after: str | None = None, limit: int = 100) -> StatementPage:
         """Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `has_more`."""
-        return parse_statement_page(self._read_document(f"/v1/accounts/{account:d}/transfers", {"after": after, "limit": str(limit)}))
+        return self._read_answer(f"/v1/accounts/{account:d}/transfers", {"after": after, "limit": str(limit)}, lambda document: _parse_page(document, account, after))
 
     def follow_statement(self, account: int, *, after: str | None = None) -> Generator[StatementEntry, None, None]:
         """Yields each entry after the cursor `after` once, and waits for new ones. If a node fails, it resumes at another."""
 
-        def open_stream(endpoint: str, timeout: float) -> tuple[Document, Generator[Document, None, None]]:
-            documents = self._stream_documents(f"{endpoint}/v1/accounts/{account:d}/transfers", {"after": after, "follow": "true"}, max(timeout, _STREAM_TIMEOUT))
-            return next(documents), documents
+        def open_stream(endpoint: str, timeout: float) -> tuple[StatementPage, Generator[StatementPage, None, None]]:
+            parsers = iter([lambda document: _parse_page(document, account, after)])
+            url = f"{endpoint}/v1/accounts/{account:d}/transfers"
+            pages = self._stream_answers(url, {"after": after, "follow": "true"}, timeout, lambda document: next(parsers, parse_statement_page)(document))
+            return next(pages), pages
 
         while True:
-            document, documents = self._call_endpoints(open_stream, is_submission=False)
-            with closing(documents):
+            opened_at = time.monotonic()
+            page, pages = self._call_endpoints(open_stream, is_submission=False)
+            with closing(pages):
                 try:
                     while True:
-                        page = parse_statement_page(document)
                         yield from page.entries
                         after = page.next_cursor
-                        document = next(documents)
+                        page = next(pages)
                 except _AttemptError:
-                    self._preferred_index += 1
+                    self._preferred_index = (self._preferred_index + 1) % len(self._endpoints)
+            time.sleep(max(0, opened_at + _ROUND_INTERVAL - time.monotonic()))
 
     def submit_transaction(self, transaction: Transaction) -> Result:
         """Sends `transaction` until it has a final outcome. Repeating the call never pays twice. A rejection is a Result too."""
         started_at = time.monotonic()
 
-        def send_once(endpoint: str, timeout: float) -> Document:
+        def send_once(endpoint: str, timeout: float) -> Result:
             body = transaction.body | {"age_ms": int(1000 * (time.monotonic() - started_at))}
-            document = self._request_document(f"{endpoint}/v1/transfers", {"wait": f"{_SUBMISSION_WAIT}s"}, timeout, body)
-            if document["status"] == "pending":
+            return self._request_answer(f"{endpoint}/v1/transfers", {"wait": f"{_SUBMISSION_WAIT}s"}, timeout, parse_outcome, body)
+
+        def parse_outcome(document: Document) -> Result:
+            if _check_field(document, "id", transaction.id)["status"] == "pending":
                 raise _AttemptError(f"pending: {document.get('reason', 'no decision yet')}", is_on_chain=True)
-            return document
+            return parse_result(document)
 
-        return parse_result(self._call_endpoints(send_once, is_submission=True))
+        return self._call_endpoints(send_once, is_submission=True)
 
-    def _read_document(self, path: str, query: dict[str, str | None]) -> Document:
-        return self._call_endpoints(lambda endpoint, timeout: self._request_document(endpoint + path, query, timeout), is_submission=False)
+    def _read_answer(self, path: str, query: _Query, parse: Callable[[Document], _T]) -> _T:
+        return self._call_endpoints(lambda endpoint, timeout: self._request_answer(endpoint + path, query, timeout, parse), is_submission=False)
 
-    def _request_document(self, url: str, query: dict[str, str | None], timeout: float, body: Document | None = None) -> Document:
-        with closing(self._stream_documents(url, query, timeout, body)) as documents:
-            return next(documents)
+    def _request_answer(self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None) -> _T:
+        with closing(self._stream_answers(url, query, timeout, parse, body)) as answers:
+            return next(answers)
 
-    def _stream_documents(self, url: str, query: dict[str, str | None], timeout: float, body: Document | None = None) -> Generator[Document, None, None]:
-        """Yields the confirmed documents of one response, and always ends with an _AttemptError."""
-        checked = self.position
-        parameters = {name: value for name, value in (query | {"position": checked}).items() if value}
+    def _stream_answers(self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None) -> Generator[_T, None, None]:
+        """Yields the proven answers of one response, the first within `timeout`, and always ends with an error."""
+        if self._is_closed:
+            raise SnownetError("the client is closed")
+        checked, pool = self.position, self._pool.get_value()
+        url += "?" + urlencode({name: value for name, value in (query | {"position": checked}).items() if value})
+        method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+        start_timeout(timeout)
         try:
-            with self._http.stream("GET" if body is None else "POST", url, params=parameters, json=body, timeout=timeout) as response:
-                if response.status_code != 200:
+            with pool.stream(method, url, headers=self._headers, content=content) as response:
+                if response.status != 200:
                     raise _parse_error(response)
-                for line in response.iter_lines() if "follow" in query else [response.read()]:
+                for line in _read_lines(response) if "follow" in query else [response.read()]:
                     document = json.loads(line)
                     if "code" in document:
                         raise _AttemptError(document["message"])
-                    if document.get("confirmed") is False:
+                    if document["confirmed"] is not True:
                         raise _AttemptError("the node is stalled")
-                    if "position" in document:
-                        if not self._tracker.add_answer(checked, document["position"]):
-                            raise _AttemptError("the position changed during the request", is_on_chain=True)
-                        checked = document["position"]
-                    yield document
-        except (httpx.ConnectError, httpx.ConnectTimeout) as error:
-            raise _AttemptError(repr(error), may_take_effect=False) from error
-        except (httpx.RequestError, ValueError) as error:
-            raise _AttemptError(repr(error)) from error
+                    answer = parse(document)
+                    if not self._tracker.add_answer(checked, document["position"]):
+                        raise _AttemptError("the position changed during the request", is_on_chain=True)
+                    checked = document["position"]
+                    yield answer
+                    if pool is not self._pool.get_value():
+                        raise _AttemptError("the connection belongs to the parent process")
+                    start_timeout(max(timeout, _STREAM_TIMEOUT))
+        except (httpcore.TimeoutException, httpcore.NetworkError, httpcore.ProtocolError, *_SHAPE_ERRORS) as error:
+            was_sent = not isinstance(error, (httpcore.ConnectError, httpcore.ConnectTimeout))
+            raise _AttemptError(repr(error), may_take_effect=was_sent, is_timeout=isinstance(error, httpcore.TimeoutException)) from error
         raise _AttemptError("the node ended the stream")
 
     def _call_endpoints(self, attempt: Callable[[str, float], _T], *, is_submission: bool) -> _T:
@@ -184,6 +230,9 @@ class Client:
                 try:
                     answer = attempt(self._endpoints[index], min(attempt_timeout, remaining))
                 except _AttemptError as error:
+                    # The next call begins after this endpoint, unless earlier attempts had used up its time.
+                    if not failures or remaining >= attempt_timeout:
+                        self._preferred_index = (index + 1) % len(self._endpoints)
                     failures[self._endpoints[index]] = error
                     may_take_effect |= is_submission and error.may_take_effect
                     if error.code not in (None, "chain_replaced") and 2 * sum(other.code == error.code for other in failures.values()) > len(self._endpoints):
@@ -199,6 +248,7 @@ class Client:
                 raise ChainReplacedError(refutations[0])
             interval = max(_ROUND_INTERVAL, min((error.retry_after for error in failures.values()), default=0))
             time.sleep(max(0, min(round_started_at + interval, deadline) - time.monotonic()))
-            attempt_timeout = min(2 * attempt_timeout, _MAX_ATTEMPT_TIMEOUT)
+            if any(error.is_timeout for error in failures.values()) and not any(error.is_on_chain for error in failures.values()):
+                attempt_timeout = min(2 * attempt_timeout, _MAX_ATTEMPT_TIMEOUT)
         causes = "; ".join(f"{endpoint}: {error}" for endpoint, error in failures.items())
         raise (OutcomeUnknownError if is_submission else UnavailableError)(f"no final answer within {self._timeout} s: {causes}")

@@ -3,6 +3,8 @@
 import re
 import threading
 
+from .process_local import ProcessLocal
+
 
 def _parse_position(position: str) -> tuple[int, int]:
     """Returns the height and the epoch."""
@@ -17,19 +19,22 @@ class PositionTracker:
         if position is not None:
             _parse_position(position)
         self.position = position
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
 
     def forget_position(self) -> None:
-        with self._lock:
+        with self._lock.get_value():
             self.position = None
 
     def add_answer(self, checked: str | None, answered: str) -> bool:
         """Advances to `answered`, from a node that has `checked`. Returns False if that may be another chain than the tracker's.
 
         If a concurrent request has moved the tracker, the node has not checked that position. Only one epoch then implies one chain.
+        Raises ValueError for an answer from before `checked`, which no node gives.
         """
         height, epoch = _parse_position(answered)
-        with self._lock:
+        if checked is not None and height < _parse_position(checked)[0]:
+            raise ValueError(f"the answer is at position {answered}; expected {checked} or later")
+        with self._lock.get_value():
             if self.position is None:
                 self.position = answered if checked is None else None
                 return checked is None

@@ -1,4 +1,7 @@
 // Calls the HTTP API with failover.
+//
+// An answer counts only if it proves itself: it comes from a confirmed node, at the request's position or later, and names what was
+// asked for. An error counts only if it is a node's own document. Anything else is a failed attempt, which may have taken effect.
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -7,6 +10,7 @@ import { ChainReplacedError, OutcomeUnknownError, RefusedError, SnownetError, Un
 import { PositionTracker } from "./position.js";
 import { parseAccount, parseNetwork, parseResult, parseStatementPage } from "./responses.js";
 import type { Account, Document, Network, Result, StatementEntry, StatementPage } from "./responses.js";
+import { Semaphore } from "./semaphore.js";
 import type { Transaction } from "./signing.js";
 
 // A node holds a submission for SUBMISSION_WAIT_MS, a read for 2 s, and an idle statement stream for 5 s.
@@ -15,14 +19,18 @@ const FIRST_ATTEMPT_TIMEOUT_MS = 1500;
 const STREAM_TIMEOUT_MS = 8000;
 const MAX_ATTEMPT_TIMEOUT_MS = 40_000;
 const ROUND_INTERVAL_MS = 250;
+// Further attempts wait before their timers start. Otherwise a burst would time out in this process's own queues, and only add connections.
+const MAX_CONCURRENT_ATTEMPTS = 256;
 
 type Query = Record<string, string | undefined>;
+type Parser<T> = (document: Document) => T;
 
 /** An attempt without a final answer. `code` is set for an error that every correct node would repeat. */
 class AttemptError extends Error {
   code?: string;
   mayTakeEffect = true;
   isOnChain = false;
+  isTimeout = false;
   retryAfterMs = 0;
 
   constructor(message: string, details: Partial<AttemptError> = {}) {
@@ -32,11 +40,25 @@ class AttemptError extends Error {
 }
 
 async function parseError({ statusCode, headers, body }: Dispatcher.ResponseData): Promise<AttemptError> {
-  const { code, message, results = [] } = ((await body.json().catch(() => null)) ?? {}) as Document;
-  if (typeof code !== "string") return new AttemptError(`HTTP ${statusCode} without an error document, perhaps from a proxy`);
-  if (statusCode >= 400 && statusCode < 500 && statusCode !== 429) return new AttemptError(message, { code, mayTakeEffect: false });
+  const { code, message, accepted_height, results = [] } = ((await body.json().catch(() => null)) ?? {}) as Document;
+  const retryAfterMs = /^\d+$/.test(`${headers["retry-after"]}`) ? 1000 * Number(headers["retry-after"]) : 0;
+  // A proxy's JSON may have a code too, but no accepted_height.
+  if (typeof code !== "string" || accepted_height === undefined) {
+    return new AttemptError(`HTTP ${statusCode} without a node's error document, perhaps from a proxy`, { retryAfterMs });
+  }
   const mayTakeEffect = results.some((result: Document) => result.status !== "refused");
-  return new AttemptError(message, { mayTakeEffect, retryAfterMs: 1000 * Number(headers["retry-after"] ?? 0) });
+  return new AttemptError(message, { code: statusCode >= 400 && statusCode < 500 && statusCode !== 429 ? code : undefined, mayTakeEffect, retryAfterMs });
+}
+
+function checkField(document: Document, name: string, expected: string | number): Document {
+  if (`${document[name]}` !== `${expected}`) throw new AttemptError(`the answer belongs to another request: its ${name} is ${document[name]}, expected ${expected}`);
+  return document;
+}
+
+/** Parses the first page that a request for the statement of `account` after the cursor `after` gets. */
+function parsePage(document: Document, account: number, after: string | undefined): StatementPage {
+  checkField(document, "from_height", Number.parseInt(after || "1"));
+  return parseStatementPage(checkField(document, "account", account));
 }
 
 export interface ClientOptions {
@@ -56,6 +78,7 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #headers: Record<string, string>;
   readonly #agent: Agent;
+  readonly #attemptSlots = new Semaphore(MAX_CONCURRENT_ATTEMPTS);
   #preferredIndex = 0;
 
   constructor(endpoints: string[], { token, caFile, position, timeoutMs = 60_000 }: ClientOptions = {}) {
@@ -89,80 +112,86 @@ export class Client {
   }
 
   async getNetwork(): Promise<Network> {
-    return parseNetwork(await this.#readDocument("/v1/network", {}));
+    return this.#readAnswer("/v1/network", {}, parseNetwork);
   }
 
   async getAccount(account: number): Promise<Account> {
-    return parseAccount(await this.#readDocument(`/v1/accounts/${encodeURIComponent(account)}`, {}));
+    return this.#readAnswer(`/v1/accounts/${encodeURIComponent(account)}`, {}, (document) => parseAccount(checkField(document, "index", account)));
   }
 
   /** Returns the index of the account that was opened with `openingKey`, even if it has another key now. */
   async findAccount(openingKey: string): Promise<number | undefined> {
     if (!openingKey) throw new RangeError("openingKey is empty; expected 64 hexadecimal digits");
-    return (await this.#readDocument("/v1/account-changes", { kind: "open_account", public_key: openingKey })).changes[0]?.to;
+    const parseIndex = ({ changes: [opening] }: Document) => opening && checkField(opening, "public_key", openingKey.toLowerCase()).to;
+    return this.#readAnswer("/v1/account-changes", { kind: "open_account", public_key: openingKey }, parseIndex);
   }
 
   /** Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `hasMore`. */
   async getStatement(account: number, { after, limit = 100 }: { after?: string; limit?: number } = {}): Promise<StatementPage> {
-    return parseStatementPage(await this.#readDocument(`/v1/accounts/${encodeURIComponent(account)}/transfers`, { after, limit: `${limit}` }));
+    return this.#readAnswer(`/v1/accounts/${encodeURIComponent(account)}/transfers`, { after, limit: `${limit}` }, (document) => parsePage(document, account, after));
   }
 
   /** Yields each entry after the cursor `after` once, and waits for new ones. If a node fails, it resumes at another. */
   async *followStatement(account: number, { after }: { after?: string } = {}): AsyncGenerator<StatementEntry, void> {
     for (;;) {
-      let { document, documents } = await this.#callEndpoints(false, async (endpoint, timeoutMs) => {
+      const openedAt = performance.now();
+      let { page, pages } = await this.#callEndpoints(false, async (endpoint, timeoutMs) => {
         const url = `${endpoint}/v1/accounts/${encodeURIComponent(account)}/transfers`;
-        const documents = this.#streamDocuments(url, { after, follow: "true" }, Math.max(timeoutMs, STREAM_TIMEOUT_MS));
-        return { document: (await documents.next()).value, documents };
+        let pageCount = 0;
+        const parse = (document: Document) => (pageCount++ === 0 ? parsePage(document, account, after) : parseStatementPage(document));
+        const pages = this.#streamAnswers(url, { after, follow: "true" }, timeoutMs, parse);
+        return { page: (await pages.next()).value, pages };
       });
       try {
         for (;;) {
-          const page = parseStatementPage(document);
           yield* page.entries;
           after = page.nextCursor;
-          document = (await documents.next()).value;
+          page = (await pages.next()).value;
         }
       } catch (error) {
         if (!(error instanceof AttemptError)) throw error;
         this.#preferredIndex++;
       } finally {
-        await documents.return({});
+        await pages.return(page);
       }
+      await sleep(Math.max(0, openedAt + ROUND_INTERVAL_MS - performance.now()));
     }
   }
 
   /** Sends `transaction` until it has a final outcome. Repeating the call never pays twice. A rejection is a Result too. */
   async submitTransaction(transaction: Transaction): Promise<Result> {
     const startedAt = performance.now();
-    return this.#callEndpoints(true, async (endpoint, timeoutMs) => {
+    const parseOutcome = (document: Document) => {
+      if (checkField(document, "id", transaction.id).status !== "pending") return parseResult(document);
+      throw new AttemptError(`pending: ${document.reason ?? "no decision yet"}`, { isOnChain: true });
+    };
+    return this.#callEndpoints(true, (endpoint, timeoutMs) => {
       const body = JSON.stringify({ ...transaction.body, age_ms: Math.floor(performance.now() - startedAt) });
-      const document = await this.#requestDocument(`${endpoint}/v1/transfers`, { wait: `${SUBMISSION_WAIT_MS}ms` }, timeoutMs, body);
-      if (document.status === "pending") throw new AttemptError(`pending: ${document.reason ?? "no decision yet"}`, { isOnChain: true });
-      return parseResult(document);
+      return this.#requestAnswer(`${endpoint}/v1/transfers`, { wait: `${SUBMISSION_WAIT_MS}ms` }, timeoutMs, parseOutcome, body);
     });
   }
 
-  #readDocument(path: string, query: Query): Promise<Document> {
-    return this.#callEndpoints(false, (endpoint, timeoutMs) => this.#requestDocument(endpoint + path, query, timeoutMs));
+  #readAnswer<T>(path: string, query: Query, parse: Parser<T>): Promise<T> {
+    return this.#callEndpoints(false, (endpoint, timeoutMs) => this.#requestAnswer(endpoint + path, query, timeoutMs, parse));
   }
 
-  async #requestDocument(url: string, query: Query, timeoutMs: number, body?: string): Promise<Document> {
-    const documents = this.#streamDocuments(url, query, timeoutMs, body);
-    const { value } = await documents.next();
-    await documents.return({});
+  async #requestAnswer<T>(url: string, query: Query, timeoutMs: number, parse: Parser<T>, body?: string): Promise<T> {
+    const answers = this.#streamAnswers(url, query, timeoutMs, parse, body);
+    const { value } = await answers.next();
+    await answers.return(value);
     return value;
   }
 
-  /** Yields the confirmed documents of one response, and always ends with an AttemptError. */
-  async *#streamDocuments(url: string, query: Query, timeoutMs: number, body?: string): AsyncGenerator<Document, Document> {
+  /** Yields the proven answers of one response, the first within `timeoutMs`, and always ends with an error. */
+  async *#streamAnswers<T>(url: string, query: Query, timeoutMs: number, parse: Parser<T>, body?: string): AsyncGenerator<T, T> {
     let checked = this.position;
     const parameters = Object.fromEntries(Object.entries({ ...query, position: checked }).filter(([, value]) => value));
     const controller = new AbortController();
-    const timer = setTimeout(() => controller.abort(new Error(`no answer within ${Math.round(timeoutMs)} ms`)), timeoutMs);
+    const startTimer = (delayMs: number) => setTimeout(() => controller.abort(new Error(`no answer within ${Math.round(delayMs)} ms`)), delayMs);
+    let timer = startTimer(timeoutMs);
     try {
       const method = body === undefined ? "GET" : "POST";
-      const options = { query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal, bodyTimeout: Math.ceil(timeoutMs) };
-      const response = await request(url, { method, ...options });
+      const response = await request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
       if (response.statusCode !== 200) throw await parseError(response);
       // The abort below raises an error after the loop has stopped listening.
       const lines = query.follow ? createInterface({ input: response.body }).on("error", () => {}) : [await response.body.text()];
@@ -170,18 +199,18 @@ export class Client {
         clearTimeout(timer);
         const document: Document = JSON.parse(line);
         if (document.code) throw new AttemptError(document.message);
-        if (document.confirmed === false) throw new AttemptError("the node is stalled");
-        if (document.position) {
-          if (!this.#tracker.addAnswer(checked, document.position)) throw new AttemptError("the position changed during the request", { isOnChain: true });
-          checked = document.position;
-        }
-        yield document;
+        if (document.confirmed !== true) throw new AttemptError(document.confirmed === false ? "the node is stalled" : "the answer is not a node's");
+        const answer = parse(document);
+        if (!this.#tracker.addAnswer(checked, document.position)) throw new AttemptError("the position changed during the request", { isOnChain: true });
+        checked = document.position;
+        yield answer;
+        timer = startTimer(Math.max(timeoutMs, STREAM_TIMEOUT_MS));
       }
       throw new AttemptError("the node ended the stream");
     } catch (error) {
       if (error instanceof AttemptError) throw error;
       if (this.#agent.destroyed) throw new SnownetError("the client is closed");
-      throw new AttemptError(`${error}`, { mayTakeEffect: (error as NodeJS.ErrnoException).syscall !== "connect" });
+      throw new AttemptError(`${error}`, { mayTakeEffect: (error as NodeJS.ErrnoException).syscall !== "connect", isTimeout: controller.signal.aborted });
     } finally {
       clearTimeout(timer);
       controller.abort();
@@ -193,18 +222,22 @@ export class Client {
     const deadline = performance.now() + this.#timeoutMs;
     const failures = new Map<string, AttemptError>();
     let mayTakeEffect = false;
-    for (let timeoutMs = FIRST_ATTEMPT_TIMEOUT_MS; performance.now() < deadline; timeoutMs = Math.min(2 * timeoutMs, MAX_ATTEMPT_TIMEOUT_MS)) {
+    for (let timeoutMs = FIRST_ATTEMPT_TIMEOUT_MS; performance.now() < deadline; ) {
       const roundStartedAt = performance.now();
       const firstIndex = this.#preferredIndex;
       for (let offset = 0; offset < this.#endpoints.length && performance.now() < deadline; offset++) {
         const index = (firstIndex + offset) % this.#endpoints.length;
         const endpoint = this.#endpoints[index]!;
+        if (!(await this.#attemptSlots.acquire(deadline - performance.now()))) break;
+        const remainingMs = deadline - performance.now();
         try {
-          const answer = await attempt(endpoint, Math.max(1, Math.min(timeoutMs, deadline - performance.now())));
+          const answer = await attempt(endpoint, Math.max(1, Math.min(timeoutMs, remainingMs)));
           this.#preferredIndex = index;
           return answer;
         } catch (error) {
           if (!(error instanceof AttemptError)) throw error;
+          // The next call begins after this endpoint, unless earlier attempts had used up its time.
+          if (failures.size === 0 || remainingMs >= timeoutMs) this.#preferredIndex = index + 1;
           failures.set(endpoint, error);
           mayTakeEffect ||= isSubmission && error.mayTakeEffect;
           const { code, message } = error;
@@ -213,6 +246,8 @@ export class Client {
             if (!mayTakeEffect || code === "key_replaced") throw new RefusedError(code, message);
             throw new OutcomeUnknownError(`most endpoints answer ${code} (${message}), but another may hold the transaction`);
           }
+        } finally {
+          this.#attemptSlots.release();
         }
       }
       const errors = [...failures.values()];
@@ -220,8 +255,9 @@ export class Client {
       if (refutation && errors.length === this.#endpoints.length && !errors.some((error) => error.isOnChain)) throw new ChainReplacedError(refutation.message);
       const intervalMs = Math.max(ROUND_INTERVAL_MS, Math.min(...errors.map((error) => error.retryAfterMs)));
       await sleep(Math.max(0, Math.min(roundStartedAt + intervalMs, deadline) - performance.now()));
+      if (errors.some((error) => error.isTimeout) && !errors.some((error) => error.isOnChain)) timeoutMs = Math.min(2 * timeoutMs, MAX_ATTEMPT_TIMEOUT_MS);
     }
-    const causes = [...failures].map(([endpoint, error]) => `${endpoint}: ${error.message}`).join("; ");
+    const causes = [...failures].map(([endpoint, error]) => `${endpoint}: ${error.message}`).join("; ") || `${MAX_CONCURRENT_ATTEMPTS} other requests were in progress`;
     throw new (isSubmission ? OutcomeUnknownError : UnavailableError)(`no final answer within ${this.#timeoutMs} ms: ${causes}`);
   }
 }

@@ -14,9 +14,11 @@ export class PositionTracker {
   /**
    * Advances to `answered`, from a node that has `checked`. Returns false if that may be another chain than the tracker's.
    * If a concurrent request has moved the tracker, the node has not checked that position. Only one epoch then implies one chain.
+   * Throws for an answer from before `checked`, which no node gives.
    */
   addAnswer(checked: string | undefined, answered: string): boolean {
     const { height, epoch } = parsePosition(answered);
+    if (checked !== undefined && height < parsePosition(checked).height) throw new RangeError(`the answer is at position ${answered}; expected ${checked} or later`);
     if (this.position === undefined) {
       if (checked === undefined) this.position = answered;
       return checked === undefined;
