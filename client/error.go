@@ -40,6 +40,8 @@ type Error struct {
 	Index          *int     `json:"index,omitempty" doc:"Index, from 0, of the first invalid member of a batch."`
 	Results        []Result `json:"results,omitempty" doc:"If the submission was valid, one result for each transfer. Those that are pending may still take effect. Without results, nothing was submitted."`
 	Health         string   `json:"health,omitempty" doc:"The node's health, if that is the cause."`
+	ResumeCursor   string   `json:"resume_cursor,omitempty" doc:"If a statement's cursor is of a replaced chain, the cursor at which to continue."`
+	CommonHeight   uint64   `json:"common_height,omitempty" doc:"With resume_cursor, the height up to which both chains are known to be equal. Drop the transfers that you have read above it."`
 	AcceptedHeight uint64   `json:"accepted_height"`
 }
 

@@ -24,7 +24,7 @@ const (
 type StatementPage struct {
 	Account   uint32              `json:"account"`
 	Transfers []StatementTransfer `json:"transfers" doc:"Oldest first, rejected ones included. Empty only if has_more is false."`
-	// NextCursor is valid on every node.
+	// NextCursor is valid on every node, and names its chain. On another, it gets ErrChainReplaced with an Error.ResumeCursor.
 	NextCursor     string `json:"next_cursor" doc:"Pass it as after, on any node, to get the following transfers, also those of future blocks."`
 	HasMore        bool   `json:"has_more" doc:"False if the page reaches accepted_height."`
 	FromHeight     uint64 `json:"from_height" doc:"The height at which the page begins."`

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: sdk/test-packages.sh BINARY
 # Installs the committed Python and TypeScript packages from this repository's git URL and from packages built here, and tests
-# them against networks that BINARY runs. It needs npm, and a $PYTHON with pip, setuptools, cryptography and httpx.
+# them against networks that BINARY runs, and with the Go tests of this directory. It needs Go, npm, and a $PYTHON with pip, setuptools, cryptography and httpx.
 set -euo pipefail
 SNOWNET_BINARY=$(realpath "$1")
 repository=$(cd "$(dirname "$0")/.." && pwd)
@@ -32,3 +32,6 @@ diff -r node_modules/snownet/sdk ../node-from-archive/node_modules/snownet/sdk
 cp "$repository"/sdk/typescript/test/*.ts .
 ../source/node_modules/.bin/tsc --strict --target es2022 --module nodenext --skipLibCheck --typeRoots ../source/node_modules/@types --types node ./*.ts
 node --test ./*.test.js
+
+cd "$repository"
+PYTHONPATH=$directory/python-from-git SNOWNET_PYTHON=$python SNOWNET_NODE_DRIVER=$directory/node-from-git/driver.js go test -count 1 ./sdk

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -52,7 +53,9 @@ with which --after resumes. With --follow it waits for new blocks, and --json pr
 			if err == nil {
 				err = printer.addPage(page)
 			}
-			if client.HasCode(err, client.CodeMalformed) {
+			if apiError, ok := errors.AsType[*client.Error](err); ok && apiError.ResumeCursor != "" {
+				return fmt.Errorf("%w; resume with --after %s", err, apiError.ResumeCursor)
+			} else if client.HasCode(err, client.CodeMalformed) {
 				return newUsageError("%w", err)
 			} else if err != nil && query.Follows && ctx.Err() != nil {
 				break

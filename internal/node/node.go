@@ -87,6 +87,7 @@ type Node struct {
 	apiURL                        string
 	lookupBudget, statementBudget api.LookupBudget
 	archivingErrors               archivingErrors
+	peerReleases                  peerReleaseCache
 	// stopRequested is closed when a graceful shutdown begins.
 	stopRequested <-chan struct{}
 

@@ -405,6 +405,10 @@ func (n *fakeNode) CheckAncestry(_ context.Context, height uint64, blockID chain
 	return ancestry.Ancestor, nil
 }
 
+func (*fakeNode) ListEpochStarts() ([]ancestry.EpochStart, error) { return nil, nil }
+
+func (*fakeNode) HasRelease4Peer() bool { return false }
+
 func (*fakeNetwork) GetEnvironment() process.Environment {
 	return process.Environment{}.ApplyDefaults()
 }

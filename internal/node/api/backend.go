@@ -73,6 +73,7 @@ type Backend interface {
 	ExtendStatement(ctx context.Context, statement *chain.Statement) error
 	// CheckAncestry decides whether the accepted chain has blockID at height. ancestry.Unknown has an error that says why.
 	CheckAncestry(ctx context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error)
+	CursorBackend
 
 	// RefreshState publishes another State if the last one is out of date, as after a pause of the
 	// process. The Server calls it before it relies on the State's health.

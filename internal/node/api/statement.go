@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -29,23 +28,10 @@ const (
 // statementQuery is the request of GET /v1/accounts/{index}/transfers.
 type statementQuery struct {
 	account   uint32
-	next      chain.Location
+	after     cursor
 	limit     int
 	minHeight uint64
 	follows   bool
-}
-
-// formatCursor returns the cursor before the transfer at next.
-func formatCursor(next chain.Location) string { return fmt.Sprintf("%d-%d", next.Height, next.Index) }
-
-func parseCursor(text string) (chain.Location, error) {
-	heightText, indexText, _ := strings.Cut(text, "-")
-	height, heightErr := strconv.ParseUint(heightText, 10, 62)
-	index, indexErr := strconv.ParseUint(indexText, 10, 24)
-	if heightErr != nil || indexErr != nil || height == 0 {
-		return chain.Location{}, newMalformedError("after is %.40q; expected the next_cursor of a page, or HEIGHT-0 to begin at a block", text)
-	}
-	return chain.Location{Height: height, Index: int(index)}, nil
 }
 
 func parseStatementQuery(query url.Values) (parsed statementQuery, err error) {
@@ -59,13 +45,13 @@ func parseStatementQuery(query url.Values) (parsed statementQuery, err error) {
 	if parsed.minHeight, err = strconv.ParseUint(heightText, 10, 64); err != nil {
 		return parsed, newMalformedError("min_height is %.40q; expected a block height", heightText)
 	}
-	parsed.next, err = parseCursor(cmp.Or(query.Get("after"), "1-0"))
+	parsed.after, err = parseCursor(cmp.Or(query.Get("after"), "1-0"))
 	return parsed, err
 }
 
 func describeGetStatement(schemas huma.Registry) *huma.Operation {
 	operation := describeGet("/v1/accounts/{index}/transfers", "getStatement",
-		"Read an account's transfers in and out, oldest first. 410 means that the next block is discarded, and 503 that it is out of reach now.")
+		"Read an account's transfers in and out, oldest first. 409 means that the chain of the cursor is replaced, 410 that the next block is discarded, and 503 that it is out of reach now.")
 	operation.Parameters = []*huma.Param{
 		{Name: "index", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeInteger}},
 		describeQuery("after", huma.TypeString, "The next_cursor of a page, the cursor of a transfer, or HEIGHT-0 to begin at a block. The default is the start of the chain."),
@@ -91,9 +77,14 @@ func (s *Server) getStatement(writer http.ResponseWriter, request *http.Request)
 	} else if err != nil {
 		return err
 	}
+	// The cursor comes first, since only its error says where to continue.
+	proven, err := s.proveCursor(ctx, query.after)
+	if err != nil {
+		return err
+	}
 	admitted, err := s.admitRequest(ctx, query.minHeight, request.URL.Query().Get("position"))
 	if err == nil {
-		err = s.checkAccountIndex(index)
+		err = cmp.Or(checkEpoch(admitted, proven.Epoch), s.checkAccountIndex(index))
 	}
 	if err != nil {
 		return err
@@ -135,8 +126,8 @@ func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *
 			}
 			writtenAt = time.Now()
 		}
-		held.setIdle(query.next.Height > s.getState().AcceptedHeight+1) // Such a stream may not notice that its client has gone.
-		state, err := s.waitForHeight(ctx, query.next.Height)
+		held.setIdle(query.after.next.Height > s.getState().AcceptedHeight+1) // Such a stream may not notice that its client has gone.
+		state, err := s.waitForHeight(ctx, query.after.next.Height)
 		if err = cmp.Or(ctx.Err(), err); err == nil {
 			state.Epoch = admitted.Epoch
 			page, err = s.readStatementPage(ctx, query, state)
@@ -150,11 +141,11 @@ func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *
 	}
 }
 
-// readStatementPage reads up to state.AcceptedHeight, and advances query.next. A failure after the first transfer only ends the page.
+// readStatementPage reads up to state.AcceptedHeight, and advances query.after. A failure after the first transfer only ends the page.
 func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, state State) (client.StatementPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	statement := chain.Statement{Account: query.account, LastHeight: state.AcceptedHeight, Limit: query.limit, Next: query.next}
+	statement := chain.Statement{Account: query.account, LastHeight: state.AcceptedHeight, Limit: query.limit, Next: query.after.next}
 	var err error
 	for startedAt := time.Now(); err == nil && !statement.IsFinished() && (len(statement.Entries) == 0 || time.Since(startedAt) < statementPageTime); {
 		if err = s.backend.ExtendStatement(ctx, &statement); err == nil && !statement.IsFinished() && ctx.Err() != nil {
@@ -165,19 +156,23 @@ func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, s
 	if epochErr := checkEpoch(latest, state.Epoch); epochErr != nil || err != nil && len(statement.Entries) == 0 {
 		return client.StatementPage{}, cmp.Or(epochErr, err)
 	}
+	next := cursor{next: statement.Next}
+	if s.issuesPositions(query.after) {
+		next.position = state.getChainView().Position
+	}
 	page := client.StatementPage{
-		Account: query.account, Transfers: make([]client.StatementTransfer, len(statement.Entries)), NextCursor: formatCursor(statement.Next),
-		HasMore: statement.Next.Height <= state.AcceptedHeight, FromHeight: query.next.Height, ThroughHeight: min(statement.Next.Height-1, state.AcceptedHeight),
+		Account: query.account, Transfers: make([]client.StatementTransfer, len(statement.Entries)), NextCursor: next.String(),
+		HasMore: statement.Next.Height <= state.AcceptedHeight, FromHeight: query.after.next.Height, ThroughHeight: min(statement.Next.Height-1, state.AcceptedHeight),
 		AcceptedHeight: state.AcceptedHeight, ChainView: latest.getChainView(),
 	}
 	for index, entry := range statement.Entries {
 		page.Transfers[index] = client.StatementTransfer{
 			ID: entry.FormatID(s.genesis.Hash), Height: entry.Height, Index: entry.Index, TimeUnixMs: entry.TimeMs,
-			Cursor: formatCursor(chain.Location{Height: entry.Height, Index: entry.Index + 1}),
+			Cursor: cursor{chain.Location{Height: entry.Height, Index: entry.Index + 1}, next.position}.String(),
 		}
 		page.Transfers[index].Payment, page.Transfers[index].Kind = describePayment(entry.Payment, entry.OpenedAccount)
 		page.Transfers[index].Status, page.Transfers[index].Reason = describeOutcome(entry.Outcome)
 	}
-	query.next = statement.Next
+	query.after = next
 	return page, nil
 }

@@ -89,7 +89,9 @@ func (e *effectServer) takeSubmission() client.Result {
 
 func (e *effectServer) servePost(writer http.ResponseWriter, _ *http.Request) {
 	var document any
-	switch result := e.takeSubmission(); result.Reason {
+	result := e.takeSubmission()
+	result.ID = payment.FormatID(chain.Hash{})
+	switch result.Reason {
 	case client.CodeBadSignature:
 		writer.WriteHeader(http.StatusUnprocessableEntity)
 		document = client.Error{Code: result.Reason}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -71,7 +72,8 @@ func (t *congestedTransport) RoundTrip(request *http.Request) (*http.Response, e
 		return nil, context.Cause(request.Context())
 	}
 	recorder, zeros := httptest.NewRecorder(), slices.Repeat([]string{"0"}, accountPageSize)
-	err := json.NewEncoder(recorder).Encode(client.AccountPage{Balances: zeros, NextNonces: zeros})
+	from, _ := strconv.Atoi(request.URL.Query().Get("from"))
+	err := json.NewEncoder(recorder).Encode(client.AccountPage{From: uint32(from), Balances: zeros, NextNonces: zeros})
 	return recorder.Result(), err
 }
 

@@ -33,10 +33,10 @@ func DeriveKey(description []byte) Key {
 	return Key(chain.ComputeHash(append([]byte("snownet verdict key"), description...)))
 }
 
-// GetBuild returns the public, nonzero name of k's build, which does not reveal k.
+// GetBuild returns the public, nonzero name of k's build, which does not reveal k. It is even, and those of release 4 are odd.
 func (k Key) GetBuild() uint64 {
 	hash := chain.ComputeHash(append([]byte("snownet build"), k[:]...))
-	return binary.BigEndian.Uint64(hash[:]) | 1
+	return binary.BigEndian.Uint64(hash[:])&^1 | 2
 }
 
 // PublicKeys holds the accounts' genesis keys. It must be safe for concurrent use.

@@ -24,5 +24,8 @@ type Profile struct {
 	IsArchive bool `json:"-"`
 }
 
+// IsOfRelease4 reports whether the process runs release 4. Its builds are odd, and later ones are even.
+func (p Profile) IsOfRelease4() bool { return p.Build&1 == 1 }
+
 // Profiles is immutable. A peer's entry may be missing, or for a few seconds be that of its previous process.
 type Profiles map[chain.ValidatorID]Profile

@@ -43,6 +43,7 @@ class _AttemptError(Exception):
         super().__init__(message)
         self.code, self.may_take_effect, self.is_on_chain, self.is_timeout = code, may_take_effect, is_on_chain, is_timeout
         self.retry_after = 0
+        self.document: Document = {}
 
 
 def _parse_error(response: httpcore.Response) -> _AttemptError:
@@ -52,6 +53,7 @@ def _parse_error(response: httpcore.Response) -> _AttemptError:
         code, message, _ = document["code"], document["message"], document["accepted_height"]
         may_take_effect = any(result["status"] != "refused" for result in document.get("results", []))
         error = _AttemptError(message, code=code if 400 <= response.status < 500 and response.status != 429 else None, may_take_effect=may_take_effect)
+        error.document = document
     except _SHAPE_ERRORS:
         error = _AttemptError(f"HTTP {response.status} without a node's error document, perhaps from a proxy")
     error.retry_after = max((int(value) for name, value in response.headers if name.lower() == b"retry-after" and value.isdigit()), default=0)
@@ -243,9 +245,11 @@ class Client:
                 else:
                     self._preferred_index = index
                     return answer
-            refutations = [str(error) for error in failures.values() if error.code == "chain_replaced"]
+            refutations = [error.document for error in failures.values() if error.code == "chain_replaced"]
             if refutations and len(failures) == len(self._endpoints) and not any(error.is_on_chain for error in failures.values()):
-                raise ChainReplacedError(refutations[0])
+                # Of several cursors, the lowest skips nothing.
+                refutation = min(refutations, key=lambda document: ("resume_cursor" not in document, document.get("common_height", 0)))
+                raise ChainReplacedError(refutation["message"], refutation.get("resume_cursor"), refutation.get("common_height", 0))
             interval = max(_ROUND_INTERVAL, min((error.retry_after for error in failures.values()), default=0))
             time.sleep(max(0, min(round_started_at + interval, deadline) - time.monotonic()))
             if any(error.is_timeout for error in failures.values()) and not any(error.is_on_chain for error in failures.values()):

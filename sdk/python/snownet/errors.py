@@ -22,4 +22,11 @@ class OutcomeUnknownError(SnownetError):
 
 
 class ChainReplacedError(SnownetError):
-    """A recovery or a restore dropped a block of which the client had an answer. A submission may still take effect."""
+    """A recovery or a restore dropped a block of which the client had an answer. A submission may still take effect.
+
+    If it has dropped the block of a statement's cursor, drop the entries above `common_height`, and continue at `resume_cursor`.
+    """
+
+    def __init__(self, message: str, resume_cursor: str | None = None, common_height: int = 0) -> None:
+        super().__init__(message)
+        self.resume_cursor, self.common_height = resume_cursor, common_height

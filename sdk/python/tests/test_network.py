@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from snownet import ChainReplacedError, Client, FileNonceStore, Payer, Payout, RefusedError, Signer
@@ -63,7 +64,9 @@ class NetworkTest(unittest.TestCase):
         paid = [entry for entry in followed if entry.status == "accepted"]
         self.assertEqual(sorted((entry.reference, entry.amount, entry.id) for entry in paid), [(p.reference, p.amount, results[p.reference].id) for p in payouts])
         self.assertEqual(self.client.get_account(2).balance, BALANCE + sum(payout.amount for payout in payouts))
-        self.assertEqual(self.client.get_statement(2, after=followed[2].cursor, limit=1).entries, followed[3:4])
+        [resumed] = self.client.get_statement(2, after=followed[2].cursor, limit=1).entries
+        self.assertEqual(replace(resumed, cursor=followed[3].cursor), followed[3])
+        self.assertEqual(self.client.get_statement(2, after=resumed.cursor, limit=1).entries[0].id, followed[4].id)
 
     def test_opens_an_account_and_replaces_its_key(self):
         funder = self.create_signer(3)

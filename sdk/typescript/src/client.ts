@@ -32,6 +32,8 @@ class AttemptError extends Error {
   isOnChain = false;
   isTimeout = false;
   retryAfterMs = 0;
+  resumeCursor?: string;
+  commonHeight = 0;
 
   constructor(message: string, details: Partial<AttemptError> = {}) {
     super(message);
@@ -40,14 +42,15 @@ class AttemptError extends Error {
 }
 
 async function parseError({ statusCode, headers, body }: Dispatcher.ResponseData): Promise<AttemptError> {
-  const { code, message, accepted_height, results = [] } = ((await body.json().catch(() => null)) ?? {}) as Document;
+  const { code, message, accepted_height, results = [], resume_cursor, common_height = 0 } = ((await body.json().catch(() => null)) ?? {}) as Document;
   const retryAfterMs = /^\d+$/.test(`${headers["retry-after"]}`) ? 1000 * Number(headers["retry-after"]) : 0;
   // A proxy's JSON may have a code too, but no accepted_height.
   if (typeof code !== "string" || accepted_height === undefined) {
     return new AttemptError(`HTTP ${statusCode} without a node's error document, perhaps from a proxy`, { retryAfterMs });
   }
   const mayTakeEffect = results.some((result: Document) => result.status !== "refused");
-  return new AttemptError(message, { code: statusCode >= 400 && statusCode < 500 && statusCode !== 429 ? code : undefined, mayTakeEffect, retryAfterMs });
+  const finalCode = statusCode >= 400 && statusCode < 500 && statusCode !== 429 ? code : undefined;
+  return new AttemptError(message, { code: finalCode, mayTakeEffect, retryAfterMs, resumeCursor: resume_cursor, commonHeight: common_height });
 }
 
 function checkField(document: Document, name: string, expected: string | number): Document {
@@ -251,8 +254,11 @@ export class Client {
         }
       }
       const errors = [...failures.values()];
-      const refutation = errors.find((error) => error.code === "chain_replaced");
-      if (refutation && errors.length === this.#endpoints.length && !errors.some((error) => error.isOnChain)) throw new ChainReplacedError(refutation.message);
+      // Of several cursors, the lowest skips nothing.
+      const [refutation] = errors.filter((error) => error.code === "chain_replaced").sort((a, b) => +!a.resumeCursor - +!b.resumeCursor || a.commonHeight - b.commonHeight);
+      if (refutation && errors.length === this.#endpoints.length && !errors.some((error) => error.isOnChain)) {
+        throw new ChainReplacedError(refutation.message, refutation.resumeCursor, refutation.commonHeight);
+      }
       const intervalMs = Math.max(ROUND_INTERVAL_MS, Math.min(...errors.map((error) => error.retryAfterMs)));
       await sleep(Math.max(0, Math.min(roundStartedAt + intervalMs, deadline) - performance.now()));
       if (errors.some((error) => error.isTimeout) && !errors.some((error) => error.isOnChain)) timeoutMs = Math.min(2 * timeoutMs, MAX_ATTEMPT_TIMEOUT_MS);

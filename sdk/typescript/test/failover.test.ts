@@ -1,7 +1,8 @@
 // Checks the client's decisions against scripted nodes.
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -16,8 +17,8 @@ const OUTCOME = { id: TRANSFER.id, status: "accepted", height: 7, position: `7:$
 const ACCEPTED: Answer = [200, OUTCOME];
 const UNCONFIRMED: Answer = [200, { ...OUTCOME, confirmed: false }];
 const PENDING: Answer = [200, { id: TRANSFER.id, status: "pending", position: POSITION, confirmed: true }];
-const BAD_SIGNATURE: Answer = [422, { code: "bad_signature", message: "wrong key" }];
-const CHAIN_REPLACED: Answer = [409, { code: "chain_replaced", message: "block 5 is gone" }];
+const BAD_SIGNATURE: Answer = [422, { code: "bad_signature", message: "wrong key", accepted_height: 5 }];
+const CHAIN_REPLACED: Answer = [409, { code: "chain_replaced", message: "block 5 is gone", accepted_height: 5 }];
 const PROXY_ERROR: Answer = [502, "Bad Gateway"];
 
 async function connectClient(t: TestContext, answers: Answer[], options: ClientOptions = {}, paths: string[] = []): Promise<Client> {
@@ -67,6 +68,19 @@ test("a replaced chain is reported until it is acknowledged", async (t) => {
   assert.equal(client.position, undefined);
 });
 
+test("a burst of calls has a bounded number of requests in progress", async (t) => {
+  const client = await connectClient(t, [ACCEPTED]);
+  let requestCount = 0;
+  const countRequest = () => requestCount++;
+  subscribe("undici:request:create", countRequest);
+  const results = Promise.all(Array.from({ length: 1000 }, () => client.submitTransaction(TRANSFER)));
+  // This runs the pending promise callbacks, but no I/O.
+  await Promise.resolve().then(() => new Promise((resolve) => process.nextTick(resolve)));
+  unsubscribe("undici:request:create", countRequest);
+  assert.equal(requestCount, 256);
+  assert.deepEqual(new Set((await results).map(({ status }) => status)), new Set(["accepted"]));
+});
+
 test("a token is not sent in plain text", () => {
   assert.throws(() => new Client(["http://127.0.0.1:1"], { token: "secret" }), /https:/);
 });
@@ -76,9 +90,20 @@ test("nonces survive a torn record and a rival header", async (t) => {
   t.after(() => rmSync(directory, { recursive: true }));
   const [first, second] = [{ reference: 7n, receiver: 2, amount: 10n }, { reference: 3n, receiver: 2, amount: 2n ** 64n - 1n }];
   assert.deepEqual(await new FileNonceStore(`${directory}/nonces`).assignNonce("payer", first, async () => 40n), { payout: first, nonce: 40n });
-  appendFileSync(`${directory}/nonces`, '\0\0unt": "1"}\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec');
+  appendFileSync(`${directory}/nonces`, Buffer.alloc(512 - statSync(`${directory}/nonces`).size));
+  appendFileSync(`${directory}/nonces`, 'unt": "1"}\n{"payer_id": "payer", "first_nonce": "99"}\n{"reference": "8", "rec');
   const store = new FileNonceStore(`${directory}/nonces`);
   assert.deepEqual(await store.assignNonce("payer", second, async () => 0n), { payout: second, nonce: 41n });
   assert.deepEqual(await store.assignNonce("payer", { ...first, amount: 5n }, async () => 0n), { payout: first, nonce: 40n });
   await assert.rejects(store.assignNonce("other", first, async () => 0n), /belongs to/);
+});
+
+test("concurrent calls on a new store read the first nonce once", async (t) => {
+  const directory = mkdtempSync(`${tmpdir()}/snownet-`);
+  t.after(() => rmSync(directory, { recursive: true }));
+  const [store, getFirstNonce] = [new FileNonceStore(`${directory}/nonces`), t.mock.fn(async () => 40n)];
+  const references = Array.from({ length: 1000 }, (_, index) => BigInt(index + 1));
+  const assignments = await Promise.all(references.map((reference) => store.assignNonce("payer", { reference, receiver: 2, amount: 1n }, getFirstNonce)));
+  assert.deepEqual(new Set(assignments.map(({ nonce }) => nonce)), new Set(references.map((reference) => reference + 39n)));
+  assert.deepEqual([getFirstNonce.mock.callCount(), readFileSync(`${directory}/nonces`, "utf8").split("first_nonce").length - 1], [1, 1]);
 });

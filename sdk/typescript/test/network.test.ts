@@ -71,7 +71,9 @@ test("workers pay once while their node is killed", async (t) => {
     payouts.map(({ reference, amount }) => [reference, amount, results.get(reference)!.id, results.get(reference)!.status]),
   );
   assert.equal((await client.getAccount(2)).balance, BALANCE + (60n * 61n) / 2n);
-  assert.deepEqual((await client.getStatement(2, { after: followed[2].cursor, limit: 1 })).entries, followed.slice(3, 4));
+  const { entries: resumed } = await client.getStatement(2, { after: followed[2].cursor, limit: 1 });
+  assert.deepEqual(resumed.map((entry) => ({ ...entry, cursor: followed[3].cursor })), followed.slice(3, 4));
+  assert.equal((await client.getStatement(2, { after: resumed[0].cursor, limit: 1 })).entries[0].id, followed[4].id);
 });
 
 test("it opens an account and replaces its key", async (t) => {

@@ -24,10 +24,10 @@ type Node struct {
 	// BeforeLookup, if set before the first request, runs at the start of each FindNonceUse.
 	BeforeLookup func(context.Context)
 
-	network  *Network
-	cancel   context.CancelFunc
-	stopped  chan struct{}
-	isPaused atomic.Bool
+	network                   *Network
+	cancel                    context.CancelFunc
+	stopped                   chan struct{}
+	isPaused, hasRelease4Peer atomic.Bool
 	// hooks maps a Point to its function.
 	hooks sync.Map
 
@@ -277,6 +277,18 @@ func (n *Node) CheckAncestry(_ context.Context, height uint64, blockID chain.Has
 	})
 	return verdict, err
 }
+
+// ListEpochStarts implements api.CursorBackend.
+func (n *Node) ListEpochStarts() (starts []ancestry.EpochStart, err error) {
+	n.update(func() { starts = n.network.state.Ancestry.ListEpochStarts() })
+	return starts, nil
+}
+
+// HasRelease4Peer implements api.CursorBackend.
+func (n *Node) HasRelease4Peer() bool { return n.hasRelease4Peer.Load() }
+
+// SetRelease4Peer sets the result of HasRelease4Peer.
+func (n *Node) SetRelease4Peer(hasPeer bool) { n.hasRelease4Peer.Store(hasPeer) }
 
 // RefreshState implements api.Backend. The published State is always current.
 func (n *Node) RefreshState() {}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/node/p2p"
+)
+
+// peerReleaseCacheTime keeps each page of a statement from copying the address book.
+const peerReleaseCacheTime = time.Second
+
+// peerReleaseCache holds the last result of HasRelease4Peer.
+type peerReleaseCache struct {
+	mutex           sync.Mutex
+	checkedAt       time.Time
+	hasRelease4Peer bool
+}
+
+// ListEpochStarts implements api.CursorBackend.
+func (n *Node) ListEpochStarts() ([]ancestry.EpochStart, error) {
+	accumulator := n.storage.History.GetAccumulator()
+	if accumulator == nil {
+		return nil, errNotCaughtUp
+	}
+	return accumulator.ListEpochStarts(), nil
+}
+
+// HasRelease4Peer implements api.CursorBackend.
+func (n *Node) HasRelease4Peer() bool {
+	cache := &n.peerReleases
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if s := n.currentSession.Load(); s != nil && time.Since(cache.checkedAt) >= peerReleaseCacheTime {
+		cache.checkedAt, cache.hasRelease4Peer = time.Now(), slices.ContainsFunc(s.network.ListPeers(), func(peer p2p.Peer) bool {
+			return peer.IsOfRelease4() && time.Since(peer.LastHeard) < liveEndpointAge
+		})
+	}
+	return cache.hasRelease4Peer
+}
