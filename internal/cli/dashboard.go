@@ -51,6 +51,7 @@ nodes for Prometheus at /prometheus-targets. It has no authentication.`,
 			if err := app.printResult(map[string]string{"url": url}, "dashboard: "+url+"\n"); err != nil {
 				return err
 			}
+			options.ReadCustomers = (&customerCache{directory: network.GetDirectory()}).readCustomers
 			return dashboard.New(network, options).Serve(ctx, listener)
 		})
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	PollInterval time.Duration
 	// AllowedHosts are the DNS names, other than localhost, that a request's Host header may have.
 	AllowedHosts []string
+	// ReadCustomers, unless nil, is called for each look-up.
+	ReadCustomers func() (Customers, error)
 }
 
 // Dashboard polls one network and serves the page.

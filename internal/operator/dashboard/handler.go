@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -129,37 +130,77 @@ func (d *Dashboard) serveTransfer(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	d.runLookup(writer, func() {
-		writeJSON(writer, ledgerclient.LookUpTransfer(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, query))
+	d.runLookup(writer, func(customers Customers) {
+		report := ledgerclient.LookUpTransfer(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, query)
+		var payments []client.Payment
+		for _, outcome := range []*ledgerclient.TransferOutcome{report.Subject, report.Winner} {
+			if outcome != nil {
+				payments = append(payments, outcome.Payment)
+			}
+		}
+		writeJSON(writer, struct {
+			ledgerclient.TransferReport
+			Labels labels `json:"labels"`
+		}{report, buildLabels(customers, payments...)})
 	})
 }
 
-// serveAccount takes the query INDEX or INDEX@CURSOR.
-func (d *Dashboard) serveAccount(writer http.ResponseWriter, request *http.Request) {
-	indexText, after, _ := strings.Cut(request.URL.Query().Get("query"), "@")
-	index, err := strconv.ParseUint(indexText, 10, 32)
-	if err != nil {
-		http.Error(writer, fmt.Sprintf("%.40q is not the index of an account", indexText), http.StatusBadRequest)
-		return
+// parseAccountQuery takes INDEX, INDEX@CURSOR, or "search:" and what the user has typed.
+func parseAccountQuery(query string, customers Customers) (account uint32, after string, err error) {
+	var index uint64
+	if text, isSearch := strings.CutPrefix(query, "search:"); isSearch {
+		index, err = customers.FindAccount(text)
+	} else {
+		query, after, _ = strings.Cut(query, "@")
+		if index, err = strconv.ParseUint(query, 10, 32); err != nil {
+			err = fmt.Errorf("%.40q is not the index of an account", query)
+		}
 	}
-	d.runLookup(writer, func() {
+	if err == nil && index > math.MaxUint32 {
+		err = fmt.Errorf("account %d does not exist", index)
+	}
+	return uint32(index), after, err
+}
+
+func (d *Dashboard) serveAccount(writer http.ResponseWriter, request *http.Request) {
+	d.runLookup(writer, func(customers Customers) {
+		index, after, err := parseAccountQuery(request.URL.Query().Get("query"), customers)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
 		latest := d.latest.Load()
-		if report, err := ledgerclient.LookUpAccount(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, uint32(index), after); client.HasCode(err, client.CodeUnknownAccount) {
+		report, err := ledgerclient.LookUpAccount(request.Context(), d.httpClient, latest.report.Nodes, latest.genesisHash, index, after)
+		if client.HasCode(err, client.CodeUnknownAccount) {
 			http.Error(writer, fmt.Sprintf("account %d does not exist", index), http.StatusNotFound)
+			return
 		} else if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		} else {
-			writeJSON(writer, report)
+			return
 		}
+		payments := []client.Payment{{From: index, To: index, Amount: report.Account.Balance}}
+		if report.Page != nil {
+			for _, transfer := range report.Page.Transfers {
+				payments = append(payments, transfer.Payment)
+			}
+		}
+		writeJSON(writer, struct {
+			ledgerclient.AccountReport
+			Labels labels `json:"labels"`
+		}{report, buildLabels(customers, payments...)})
 	})
 }
 
 // runLookup calls lookUp, unless maxConcurrentLookups are in progress.
-func (d *Dashboard) runLookup(writer http.ResponseWriter, lookUp func()) {
+func (d *Dashboard) runLookup(writer http.ResponseWriter, lookUp func(Customers)) {
 	select {
 	case d.lookupSlots <- struct{}{}:
 		defer func() { <-d.lookupSlots }()
-		lookUp()
+		if customers, err := d.readCustomers(); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		} else {
+			lookUp(customers)
+		}
 	default:
 		http.Error(writer, fmt.Sprintf("%d look-ups are in progress; try again", maxConcurrentLookups), http.StatusTooManyRequests)
 	}

@@ -83,6 +83,8 @@ type AccountReport struct {
 	Page    *client.StatementPage `json:"page"`
 	// PageError says why Page is nil.
 	PageError string `json:"page_error,omitempty"`
+	// IsChainReplaced means that the cursor is of another chain.
+	IsChainReplaced bool `json:"is_chain_replaced"`
 }
 
 // LookUpAccount asks up to maxProofAttempts serving nodes in turn, archive nodes first.
@@ -96,7 +98,7 @@ func LookUpAccount(ctx context.Context, httpClient *http.Client, allNodes []inve
 		}
 	}
 	if err != nil && report.Account.PublicKey != "" {
-		report.PageError, err = err.Error(), nil
+		report.PageError, report.IsChainReplaced, err = err.Error(), errors.Is(err, client.ErrChainReplaced), nil
 	}
 	return report, err
 }

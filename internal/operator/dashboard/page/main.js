@@ -1,7 +1,7 @@
 // Fetches the server's documents and handles input. The URL fragment names the open panels, as
 // #node=NAME&transfer=ID&account=INDEX@CURSOR, so a view can be bookmarked or sent.
 
-import { createAccountReport } from "./account.js";
+import { AccountView } from "./account.js";
 import { drawCharts } from "./charts.js";
 import { createElement, findEquivalent, formatTime, getElement, updateChildren } from "./dom.js";
 import { drawGrid, moveGridFocus } from "./grid.js";
@@ -24,6 +24,8 @@ let lookup;
 let pendingLookupCount = 0;
 /** The account panel is refreshed from this time on. A full page is refreshed rarely, since only the balance can change. */
 let accountExpiryUnixMs = 0;
+/** @type {AccountView | undefined} */
+let accountView;
 /** @type {Map<string, Element | null>} The element that opened each panel, which gets the focus back. */
 const openers = new Map();
 
@@ -101,10 +103,10 @@ function refreshNode() {
 function refreshAccount() {
   return refreshPanel("account", getElement("account-report"), async (query) => {
     accountExpiryUnixMs = Date.now() + FINAL_REFRESH_INTERVAL_MS;
-    /** @type {AccountReport} */
-    const report = await fetchJSON("api/account", { query });
-    if (report.page && !report.page.has_more) accountExpiryUnixMs = 0;
-    return createAccountReport(report);
+    const view = accountView = accountView?.query === query ? accountView : new AccountView(query, (query) => fetchJSON("api/account", { query }));
+    const children = await view.refresh();
+    if (!view.isFullPage) accountExpiryUnixMs = 0;
+    return children;
   });
 }
 
@@ -143,7 +145,7 @@ async function refreshOverview() {
   try {
     /** @type {Overview} */
     const latest = await fetchJSON("api/overview");
-    if (overview && latest.genesis_hash !== overview.genesis_hash) lookup = undefined;
+    if (overview && latest.genesis_hash !== overview.genesis_hash) lookup = accountView = undefined;
     overview = latest;
     getElement("directory").textContent = latest.directory;
     drawConnection(latest.error ? `The network could not be read: ${latest.error}` : "");
@@ -189,7 +191,9 @@ filterInput.addEventListener("keydown", (event) => {
 getElement("transfer-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const query = queryInput.value.trim();
-  setPanel(/^\d{1,10}$/.test(query) ? "account" : "transfer", query);
+  // A number may also be a customer's name, whereas the panel's own links hold indexes.
+  if (/^(\d{1,10}|(index|name):.+)$/.test(query)) setPanel("account", `search:${query}`);
+  else setPanel("transfer", query);
 });
 getElement("grid").addEventListener("keydown", moveGridFocus);
 getElement("close-node").addEventListener("click", () => setPanel("node", ""));

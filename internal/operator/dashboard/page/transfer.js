@@ -2,6 +2,9 @@
 
 import { createElement, createPanelLink, formatCount, formatNumber } from "./dom.js";
 
+/** The `to` of an opening. */
+const NEW_ACCOUNT = 0xffffffff;
+
 /** @type {Record<string, string>} Explanations by rejection reason or status. */
 const EXPLANATIONS = {
   accepted: "It was the first transfer in block order to use its nonce, and the amount has moved.",
@@ -27,22 +30,41 @@ function createStep(title, ...content) {
   return createElement("div", "step", createElement("h3", "", title), ...content);
 }
 
-/** @param {TransferOutcome} transfer @returns {(string | HTMLElement)[]} */
-function describeEffect(transfer) {
-  if (transfer.public_key && transfer.to === transfer.from) {
-    return [" replaces its key by ", createElement("code", "", transfer.public_key)];
-  }
-  const account = transfer.public_key ? transfer.account : transfer.to;
-  const receiver = account === undefined ? [" to a new account"] : [transfer.public_key ? " to the new account " : " to account ", createPanelLink("account", String(account))];
-  return [" pays ", createElement("b", "", formatNumber(BigInt(transfer.amount))), ...receiver];
+/** @param {number} account @param {Labels} labels @returns {HTMLElement} */
+export function createAccountLink(account, { names }) {
+  return createPanelLink("account", String(account), names[account] ? `${account} "${names[account]}"` : String(account));
 }
 
-/** @param {string} title @param {TransferOutcome} transfer @returns {HTMLElement} */
-function createTransferStep(title, transfer) {
+/** @param {string} minorUnits @param {Labels} labels @returns {string} */
+export function formatAmount(minorUnits, { amounts }) {
+  return amounts[minorUnits] || formatNumber(BigInt(minorUnits));
+}
+
+/** @param {TransferOutcome} transfer @returns {boolean} */
+function isKeyReplacement(transfer) {
+  return transfer.public_key !== undefined && transfer.to === transfer.from;
+}
+
+/** @param {TransferOutcome} transfer @param {Labels} labels @returns {(string | HTMLElement)[]} */
+function describeEffect(transfer, labels) {
+  if (isKeyReplacement(transfer)) return [" replaces its key by ", createElement("code", "", transfer.public_key ?? "")];
+  const receiver = transfer.to !== NEW_ACCOUNT ? [" to account ", createAccountLink(transfer.to, labels)]
+    : transfer.account === undefined ? [" to a new account"] : [" to the new account ", createAccountLink(transfer.account, labels)];
+  return [" pays ", createElement("b", "", formatAmount(transfer.amount, labels)), ...receiver];
+}
+
+/** @param {TransferOutcome} transfer @returns {string} */
+function explainOutcome(transfer) {
+  if (transfer.status === "accepted" && isKeyReplacement(transfer)) return "It was the first transfer in block order to use its nonce. It moved nothing, and has set the key.";
+  return EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? "";
+}
+
+/** @param {string} title @param {TransferOutcome} transfer @param {Labels} labels @returns {HTMLElement} */
+function createTransferStep(title, transfer, labels) {
   return createStep(title, createStatusBadge(transfer),
-    createElement("p", "", "Account ", createPanelLink("account", String(transfer.from)), ...describeEffect(transfer),
+    createElement("p", "", "Account ", createAccountLink(transfer.from, labels), ...describeEffect(transfer, labels),
       ` with nonce ${transfer.nonce}${transfer.reference ? ` and reference ${transfer.reference}` : ""}.`),
-    createElement("p", "muted", EXPLANATIONS[transfer.reason ?? ""] ?? EXPLANATIONS[transfer.status] ?? ""),
+    createElement("p", "muted", explainOutcome(transfer)),
     createElement("code", "", createPanelLink("transfer", transfer.id)));
 }
 
@@ -73,12 +95,12 @@ export function isFinal(report) {
 
 /** @param {TransferReport} report @returns {HTMLElement[]} */
 export function createTransferReport(report) {
-  const { subject, winner, block } = report;
+  const { subject, winner, block, labels } = report;
   const steps = [subject
-    ? createTransferStep(winner ? "Loser of the conflict" : "Payment", subject)
+    ? createTransferStep(winner ? "Loser of the conflict" : isKeyReplacement(subject) ? "Key replacement" : "Payment", subject, labels)
     : createStep(`Account ${report.account}, nonce ${report.nonce}`, createElement("p", "muted",
       report.is_unavailable ? "No node can tell now whether a transfer used this nonce." : "No queried node knows a transfer that used this nonce."))];
-  if (winner) steps.push(createTransferStep("Winner of the nonce", winner));
+  if (winner) steps.push(createTransferStep("Winner of the nonce", winner, labels));
   if (subject?.height && subject.reason !== "nonce_expired") steps.push(createBlockStep(subject.height, block));
   return [...steps, createAnswersStep(report)];
 }

@@ -63,10 +63,13 @@ interface NodeStatus extends Omit<NodeSummary, "lag_blocks"> {
 }
 
 interface TransferResult { status: string; height?: number; reason?: string; message?: string }
-interface TransferOutcome extends TransferResult { id: string; from: number; to: number; amount: string; nonce: string; public_key?: string; account?: number }
+interface TransferOutcome extends TransferResult { id: string; from: number; to: number; amount: string; nonce: string; reference?: string; public_key?: string; account?: number }
 interface NodeAnswer extends TransferResult { node: string; site: string }
 
+interface Labels { names: Record<number, string>; amounts: Record<string, string> }
+
 interface TransferReport {
+  labels: Labels;
   account: number;
   nonce: string;
   subject: TransferOutcome | null;
@@ -77,10 +80,12 @@ interface TransferReport {
   is_unavailable: boolean;
 }
 
-interface StatementTransfer extends TransferOutcome { height: number; time_unix_ms?: number }
+interface StatementTransfer extends TransferOutcome { kind?: "open_account" | "set_key"; height: number; time_unix_ms?: number }
 
 interface AccountReport {
   account: { index: number; balance: string; next_nonce: string };
-  page: { transfers: StatementTransfer[]; next_cursor: string; has_more: boolean; from_height: number; accepted_height: number } | null;
+  page: { transfers: StatementTransfer[]; next_cursor: string; has_more: boolean; from_height: number; through_height: number; accepted_height: number } | null;
   page_error?: string;
+  is_chain_replaced: boolean;
+  labels: Labels;
 }
