@@ -169,7 +169,10 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	}
 	document := map[string]any{"exit_status": status}
 	if errors.Is(err, client.ErrChainReplaced) {
-		document["code"], err = client.CodeChainReplaced, fmt.Errorf("%w; %s", err, chainReplacedAdvice)
+		document["code"] = client.CodeChainReplaced
+		if apiError, ok := errors.AsType[*client.Error](err); !ok || apiError.ResumeCursor == "" { // A cursor's error has its own advice.
+			err = fmt.Errorf("%w; %s", err, chainReplacedAdvice)
+		}
 	}
 	document["error"] = err.Error()
 	a.reportProgress("%s: %v", command.CommandPath(), err)

@@ -18,7 +18,7 @@ func TestStatementResumesOnTheChainOfARecoveryAndOfARestore(t *testing.T) {
 	}
 	checkResumption := func(cursor string, reference int) {
 		paid := pay(reference)
-		_, err := client.New(n.findNode("n2").APIURL).GetStatement(n.ctx, 2, cursor, 0)
+		_, err := client.New(n.listNodes()[0].APIURL).GetStatement(n.ctx, 2, cursor, 0)
 		require.ErrorIs(t, err, client.ErrChainReplaced)
 		advice := regexp.MustCompile(`--after (\S+)`).FindStringSubmatch(n.startCommand("statement 2 --after %s", cursor).expectExit(1, "--after").stderr.String())
 		resumed := decodeOutput[client.StatementPage](n.runCommand("statement 2 --after %s", advice[1]))
