@@ -32,17 +32,60 @@ func (f directFile) WriteAt(pages []byte, offset int64) (int, error) {
 	return count, wrapSyncError(err)
 }
 
+// directReadBytes is the size of each read of a directReader, so that small sequential reads share one.
+const directReadBytes = 256 << 10
+
+// directReader aligns the reads of a file that is open with directFlags.
+type directReader struct {
+	osFile
+	// pages is the result of the last read, which began at pagesOffset.
+	pages       []byte
+	pagesOffset int64
+}
+
+func (r *directReader) ReadAt(data []byte, offset int64) (count int, err error) {
+	for count < len(data) {
+		position := offset + int64(count)
+		if position < r.pagesOffset || position >= r.pagesOffset+int64(len(r.pages)) {
+			if err := r.readPages(position / PageSize * PageSize); err != nil {
+				return count, err
+			} else if position >= r.pagesOffset+int64(len(r.pages)) {
+				return count, io.EOF
+			}
+		}
+		count += copy(data[count:], r.pages[position-r.pagesOffset:])
+	}
+	return count, nil
+}
+
+// readPages makes one system call, since os.File.ReadAt would continue at the unaligned end of the file.
+func (r *directReader) readPages(offset int64) error {
+	if r.pages == nil {
+		r.pages = AllocatePages(directReadBytes)
+	}
+	length, err := 0, error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		length, err = unix.Pread(int(r.Fd()), r.pages[:directReadBytes], offset)
+	}
+	if r.pages, r.pagesOffset = r.pages[:max(length, 0)], offset; err != nil {
+		return &fs.PathError{Op: "read", Path: r.Name(), Err: err}
+	}
+	return nil
+}
+
 // Open implements FileSystem.
 func (OS) Open(path string, mode OpenMode) (File, error) {
-	if mode == CreateDirect && directFlags != 0 {
-		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|directFlags, 0o600)
-		if err == nil {
+	flags := [...]int{ReadOnly: os.O_RDONLY, ReadWrite: os.O_RDWR, Create: os.O_RDWR | os.O_CREATE, CreateDirect: os.O_RDWR | os.O_CREATE, ReadDirect: os.O_RDONLY}
+	if (mode == CreateDirect || mode == ReadDirect) && directFlags != 0 {
+		file, err := os.OpenFile(path, flags[mode]|directFlags, 0o600)
+		if err == nil && mode == ReadDirect {
+			return &directReader{osFile: osFile{file}}, nil
+		} else if err == nil {
 			return directFile{osFile{file}}, nil
 		} else if !errors.Is(err, unix.EINVAL) { // The file system has no direct I/O.
 			return nil, err
 		}
 	}
-	flags := [...]int{ReadOnly: os.O_RDONLY, ReadWrite: os.O_RDWR, Create: os.O_RDWR | os.O_CREATE, CreateDirect: os.O_RDWR | os.O_CREATE}
 	file, err := os.OpenFile(path, flags[mode], 0o600)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// directFlags make a write bypass the page cache and be durable when it returns.
+// directFlags bypass the page cache, and make a write durable when it returns.
 const directFlags = unix.O_DIRECT | unix.O_DSYNC
 
 // syncData calls fdatasync, which skips the file system's journal when only contents changed.

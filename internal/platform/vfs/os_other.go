@@ -4,7 +4,7 @@ package vfs
 
 import "os"
 
-// directFlags is 0, so CreateDirect equals Create.
+// directFlags is 0, so CreateDirect equals Create, and ReadDirect equals ReadOnly.
 const directFlags = 0
 
 // syncData calls File.Sync, which is F_FULLFSYNC on macOS.

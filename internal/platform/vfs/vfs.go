@@ -24,11 +24,13 @@ type OpenMode int
 
 // Create opens for reading and writing, and keeps the contents of an existing file. CreateDirect is
 // Create for a file that is only written, in whole pages from AllocatePages, and synced after each write.
+// ReadDirect is ReadOnly for one goroutine that verifies the disk: it bypasses the page cache, and may miss later writes.
 const (
 	ReadOnly OpenMode = iota
 	ReadWrite
 	Create
 	CreateDirect
+	ReadDirect
 )
 
 // PageSize is a multiple of every common sector size.

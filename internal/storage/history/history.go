@@ -133,8 +133,15 @@ func mergeRanges(segments []*segment, getHeights func(*segment) interval.Range) 
 
 // ListSyncedRanges returns the stored heights that survive a power loss, in ascending order: the appended ones,
 // which the log can replay, the backfilled ones that a Sync has covered, and those of the proven stubs.
+// A segment that awaits its salvage has none.
 func (h *History) ListSyncedRanges() []interval.Range {
-	stored := h.ListRanges() // A height is unsynced before it is stored, so this read comes first.
+	// A height is unsynced before it is stored, so this read comes first.
+	stored := mergeRanges(h.listSegments(), func(s *segment) interval.Range {
+		if s.damage.Load() != nil {
+			return interval.Range{First: 1}
+		}
+		return s.getServedRange()
+	})
 	return interval.Subtract(stored, interval.Merge(*h.unsynced.Load(), h.listUnprovenStubRanges()))
 }
 
@@ -167,8 +174,7 @@ func readAtHeight[T any](h *History, height uint64, read func(*segment, int) (T,
 // blocks may still be stored. A deleted file is a *DamageError for as long as ListRanges has its heights.
 func (h *History) classifyReadError(segment *segment, err error) error {
 	if damage, ok := errors.AsType[*storage.DamageError](err); ok {
-		segment.damage.CompareAndSwap(nil, damage)
-		h.RequestMaintenance()
+		h.scheduleSalvage(segment, damage)
 	}
 	if errors.Is(err, fs.ErrClosed) {
 		if damage := segment.damage.Load(); damage != nil {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
@@ -216,6 +217,7 @@ func (h *History) maintainSegments() error {
 		return err
 	}
 	defer h.dropOldPages()
+	h.detectReplacedFiles()
 	// Pruning comes next, since it needs no space and frees some.
 	return errors.Join(h.pruneSegments(h.prunableRanges), h.salvageDamaged(), h.syncHeights(), h.releaseOldDescriptors())
 }
@@ -238,32 +240,54 @@ func (h *History) dropOldPages() {
 func (h *History) releaseOldDescriptors() (err error) {
 	segments := *h.localSegments.Load()
 	for _, segment := range segments[:max(0, len(segments)-maxOpenSegments)] {
-		if segment.isSealed() {
+		if segment.isSealed() && segment.damage.Load() == nil {
 			err = errors.Join(err, segment.file.releaseDescriptor())
 		}
 	}
 	return err
 }
 
-// UnlistDeleted unlists the segments whose files are gone, so that ListRanges says what a restart would find.
+// UnlistDeleted unlists the segments whose files are gone, and schedules the salvage of those that were truncated or replaced.
+// So ListSyncedRanges says what a restart would find by the files' paths, whatever a descriptor can still read.
 func (h *History) UnlistDeleted() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
+	h.detectReplacedFiles()
 	return h.unlistDeletedLocked()
+}
+
+// detectReplacedFiles treats a replaced file as damaged. Its salvage copies the blocks from the descriptor.
+func (h *History) detectReplacedFiles() {
+	for _, segment := range *h.localSegments.Load() {
+		if segment.damage.Load() == nil && segment.file.isReplaced() {
+			h.scheduleSalvage(segment, &storage.DamageError{Path: segment.getPath(), Reason: "the file was replaced while the node ran"})
+		}
+	}
+}
+
+func (h *History) scheduleSalvage(damaged *segment, damage *storage.DamageError) {
+	damaged.damage.CompareAndSwap(nil, damage)
+	h.RequestMaintenance()
 }
 
 func (h *History) unlistDeletedLocked() error {
 	segments := h.listSegments()
+	minSizes := make([]int64, len(segments))
+	for index, segment := range segments {
+		minSizes[index] = segment.getWrittenSize()
+	}
 	entries, err := h.files.ListFiles(h.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if err != nil {
 		return storage.NewFileRemovedError(h.directory)
 	}
-	for _, segment := range segments {
-		_, isFound := slices.BinarySearchFunc(entries, filepath.Base(segment.getPath()), func(entry vfs.Entry, name string) int { return strings.Compare(entry.Name, name) })
+	for index, segment := range segments {
+		entryIndex, isFound := slices.BinarySearchFunc(entries, filepath.Base(segment.getPath()), func(entry vfs.Entry, name string) int { return strings.Compare(entry.Name, name) })
 		if !isFound {
 			err = errors.Join(err, h.replaceSegment(segment))
+		} else if size := entries[entryIndex].Size; size < minSizes[index] {
+			h.scheduleSalvage(segment, &storage.DamageError{Path: segment.getPath(), Offset: size, Reason: fmt.Sprintf("the file has %d bytes, expected %d", size, minSizes[index])})
 		}
 	}
 	return err

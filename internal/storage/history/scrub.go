@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 )
 
@@ -34,28 +35,36 @@ func (h *History) Scrub(maxBytes int64) iter.Seq[int] {
 }
 
 // verifyChecksums yields the size and the error of a read of each block, and of each part of a sealed index.
+// It reads the synced bytes as a reboot would: by the file's path, and not from the page cache. A salvage reads
+// that cache, so it keeps the blocks that are damaged only on the disk.
 func (s *segment) verifyChecksums(yield func(int, error) bool) {
+	s.mutex.RLock()
+	blockCount, syncedLength, indexOffset, bucketCount := len(s.offsets)-1, s.syncedLength.Load(), s.indexOffset, s.index.bucketCount
+	s.mutex.RUnlock()
+	onDisk, err := s.file.files.Open(s.getPath(), vfs.ReadDirect)
+	if err != nil {
+		return // CheckFiles unlists a deleted file, and the next pass reads a renamed one.
+	}
+	defer func() { _ = onDisk.Close() }() // Nothing was written to it.
 	var buffer []byte
 	var previous *chain.Block
-	var err error
-	blockCount, _ := s.getExtent()
 	for ordinal := range blockCount {
-		block := new(chain.Block)
-		if buffer, err = s.appendPayload(buffer[:0], ordinal); err == nil {
+		block, file := new(chain.Block), onDisk
+		at, size := s.locateFrame(ordinal)
+		if at.Offset+int64(size) > syncedLength {
+			file = s.file
+		}
+		if buffer, err = s.appendPayloadFrom(file, buffer[:0], ordinal); err == nil {
 			block.Header, block.ID, _ = decodePayloadHeader(buffer) // An invalid header links to nothing.
-			at, _ := s.locateFrame(ordinal)
 			err = s.checkLink(previous, block, at.Offset)
 		}
 		if previous = block; !yield(len(buffer), err) {
 			return
 		}
 	}
-	s.mutex.RLock()
-	indexOffset, bucketCount := s.indexOffset, s.index.bucketCount
-	s.mutex.RUnlock()
 	for first := uint32(0); indexOffset != 0 && first < bucketCount; first += scrubbedBucketCount {
 		count := min(scrubbedBucketCount, bucketCount-first)
-		buffer, err = storage.ReadRange(s.file, s.getPath(), indexOffset+int64(first)*bucketSize, int64(count)*bucketSize)
+		buffer, err = storage.ReadRange(onDisk, s.getPath(), indexOffset+int64(first)*bucketSize, int64(count)*bucketSize)
 		for index := uint32(0); err == nil && index < count; index++ {
 			err = s.verifyBucket(buffer[index*bucketSize:][:bucketSize], first+index)
 		}

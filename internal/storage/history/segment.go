@@ -126,6 +126,16 @@ func (s *segment) getSize() int64 {
 	return length + 4*int64(blockCount) + int64(s.index.bucketCount)*bucketSize
 }
 
+// getWrittenSize returns the least size of an intact file.
+func (s *segment) getWrittenSize() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.indexOffset == 0 {
+		return int64(s.offsets[len(s.offsets)-1])
+	}
+	return s.indexOffset + int64(s.index.bucketCount)*bucketSize + trailerSize
+}
+
 func (s *segment) getHeight(ordinal int) uint64 {
 	if s.direction == descending {
 		return s.startHeight - uint64(ordinal)
@@ -195,10 +205,14 @@ func (s *segment) getPayloadSize(ordinal int) int {
 
 // appendPayload appends the checksummed encoding of the block with this ordinal. That of a stub ends after the header.
 func (s *segment) appendPayload(buffer []byte, ordinal int) ([]byte, error) {
+	return s.appendPayloadFrom(s.file, buffer, ordinal)
+}
+
+func (s *segment) appendPayloadFrom(file vfs.File, buffer []byte, ordinal int) ([]byte, error) {
 	at, size := s.locateFrame(ordinal)
 	buffer = slices.Grow(buffer, size)
 	path, data := s.getPath(), buffer[len(buffer):][:size]
-	if err := storage.FillFromFile(data, s.file, path, at.Offset); err != nil {
+	if err := storage.FillFromFile(data, file, path, at.Offset); err != nil {
 		return nil, err
 	}
 	parsed, err := frame.Parse(data, path, at)

@@ -14,6 +14,8 @@ import (
 type segmentHandle struct {
 	files   vfs.FileSystem
 	getPath func() string
+	// fileID is that of the file which openFile opened.
+	fileID vfs.FileID
 
 	// Each call holds mutex for reading, so none reaches a later file of the same name after Close.
 	mutex sync.RWMutex
@@ -26,7 +28,24 @@ type segmentHandle struct {
 func (s *segment) openFile(files vfs.FileSystem, mode vfs.OpenMode) error {
 	file, err := files.Open(s.getPath(), mode)
 	s.file = &segmentHandle{files: files, getPath: s.getPath, file: file}
-	return err
+	if err != nil {
+		return err
+	}
+	if s.file.fileID, err = files.GetFileID(s.getPath()); err != nil {
+		return errors.Join(err, s.file.Close())
+	}
+	return nil
+}
+
+// isReplaced reports whether the path names another file than the descriptor.
+func (h *segmentHandle) isReplaced() bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.file == nil {
+		return false
+	}
+	id, err := h.files.GetFileID(h.getPath())
+	return err == nil && id.Inode != h.fileID.Inode
 }
 
 // useFile returns the result of call. The error for a deleted file matches both fs.ErrClosed and fs.ErrNotExist.

@@ -20,10 +20,11 @@ func (s *Store) CheckFiles() error {
 	}
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
-	if err := errors.Join(s.checkLabels(), s.Log.CheckIdentityFile(), s.Snapshots.CheckFiles(), s.Log.CheckFiles()); err != nil {
+	err := errors.Join(s.checkLabels(), s.Log.CheckIdentityFile(), s.Snapshots.CheckFiles(), s.Log.CheckFiles())
+	if errors.Is(err, storage.ErrFileRemoved) {
 		return err
 	}
-	return s.History.UnlistDeleted()
+	return errors.Join(err, s.History.UnlistDeleted()) // The node keeps running after any other error.
 }
 
 func (s *Store) readInstances() error {

@@ -136,7 +136,7 @@ func (f fileSystem) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
 		return err
 	}
 	var err error
-	if mode == vfs.ReadOnly {
+	if mode == vfs.ReadOnly || mode == vfs.ReadDirect {
 		err = f.read(path, func() error { return open(os.O_RDONLY) })
 	} else {
 		err = f.change(vfs.CreateOperation, path, func(m *Machine) error {
