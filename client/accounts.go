@@ -45,7 +45,7 @@ const (
 const ReasonAwaitingKey = "awaiting_key"
 
 // NewOpening returns the payment by which the account from opens an account for key, and pays it amount. Sign and
-// submit it like any other. Its Result.Account is the new index, and is the same for every retry. A key opens only one account.
+// submit it like any other. Its Result.Account is the new index, and is the same for every retry.
 func NewOpening(from uint32, key PublicKey, amount, nonce uint64) Payment {
 	return Payment{From: from, To: NewAccount, Amount: amount, Nonce: nonce, PublicKey: key}
 }

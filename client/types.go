@@ -2,15 +2,16 @@ package client
 
 // Account is the state of one account at AcceptedHeight.
 type Account struct {
-	Index          uint32 `json:"index"`
-	Balance        uint64 `json:"balance,string"`
-	NextNonce      uint64 `json:"next_nonce,string" doc:"The highest used nonce plus one, or 0. It ignores pending transfers."`
-	PublicKey      string `json:"public_key" doc:"Ed25519 public key, in hexadecimal."`
-	KeyHeight      uint64 `json:"key_height,omitempty" doc:"The first height at which public_key is in force. Absent for a key of the genesis."`
-	NextPublicKey  string `json:"next_public_key,omitempty" doc:"The key that replaces public_key from next_key_height on, if one is pending."`
-	NextKeyHeight  uint64 `json:"next_key_height,omitempty"`
-	OpeningKey     string `json:"opening_key,omitempty" doc:"The key with which the account was opened. Absent for an account of the genesis."`
-	AcceptedHeight uint64 `json:"accepted_height"`
+	Index           uint32 `json:"index"`
+	Balance         uint64 `json:"balance,string"`
+	NextNonce       uint64 `json:"next_nonce,string" doc:"The highest used nonce plus one, or 0. It ignores pending transfers."`
+	PublicKey       string `json:"public_key" doc:"Ed25519 public key, in hexadecimal."`
+	KeyHeight       uint64 `json:"key_height,omitempty" doc:"The first height at which public_key is in force. Absent for a key of the genesis."`
+	NextPublicKey   string `json:"next_public_key,omitempty" doc:"The key that replaces public_key from next_key_height on, if one is pending."`
+	NextKeyHeight   uint64 `json:"next_key_height,omitempty"`
+	OpeningKey      string `json:"opening_key,omitempty" doc:"The key with which the account was opened. Absent for an account of the genesis."`
+	NeedsOpeningKey bool   `json:"needs_opening_key,omitempty" doc:"Whether a transfer to the account must name opening_key, because a recovery or a restore preceded its opening."`
+	AcceptedHeight  uint64 `json:"accepted_height"`
 	ChainView
 }
 

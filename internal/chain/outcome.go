@@ -19,7 +19,6 @@ const (
 	AccountLimit
 	// KeyPending rejects a key replacement while the account's previous one is not yet in force, KeyReused one with
 	// a key that the account has had, and KeyLimit one beyond the number that the account may make.
-	// KeyReused also rejects an opening with a key that has opened an account.
 	KeyPending
 	KeyReused
 	KeyLimit

@@ -35,7 +35,7 @@ const NewAccount = math.MaxUint32
 //	From           a replacement of the key of From, with an Amount of 0
 //	another index  a transfer to the account that was opened with that key
 //
-// A transfer to an opened account needs the key, since a recovery can give its index to another owner. No other transfer has one.
+// That key keeps a transfer from paying another owner to whom a recovery has given the index. A block may hold a transfer without it.
 type Payment struct {
 	From, To      uint32
 	Amount, Nonce uint64

@@ -21,8 +21,8 @@ func newAccountOpenCommand(app *application) *cobra.Command {
 		Use:   "open --from A --public-key HEX [--amount N]",
 		Short: "Open and fund an account for a public key, and print its index",
 		Long: `Opens an account for a public key, pays it the amount, and returns once it can spend.
-A key opens only one account. If A has opened it before, the command prints that one, so an interrupted command can be run again.
-Keep the key with the index: every transfer to the account names it with --to-key, also after a set-key.`,
+If A has opened an account for the key before, the command prints that one, so an interrupted command can be run again.
+Keep the key with the index: a transfer to the account names it with --to-key, also after a set-key.`,
 		Example: "  snownet account open --from 1 --public-key $(snownet keys generate alice.key) --amount 500",
 		Args:    cobra.NoArgs,
 	}

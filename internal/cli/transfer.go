@@ -34,7 +34,7 @@ func newTransferCommand(app *application) *cobra.Command {
 	// The flags are strings because integer flags would read 010 as octal.
 	command.Flags().StringVar(&from, "from", "", "the paying `account`: an index or a customer's name")
 	command.Flags().StringVar(&to, "to", "", "the receiving `account`: an index or a customer's name")
-	command.Flags().StringVar(&receiverKey, "to-key", "", "the public key with which the receiver was opened, as 64 `hex`adecimal digits; only an opened account needs it")
+	command.Flags().StringVar(&receiverKey, "to-key", "", "the public key with which the receiver was opened, as 64 `hex`adecimal digits; an account that was opened after a recovery or a restore needs it")
 	command.Flags().StringVar(&amount, "amount", "", "`integer` number of minor units")
 	sender := addSenderFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -106,6 +106,8 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 	receipt, err := send(ctx, payment)
 	if client.HasCode(err, client.CodeKeyReplaced) || client.HasCode(err, client.CodeBadSignature) {
 		return fmt.Errorf("%w; pass the key in force with --key-file", err)
+	} else if client.HasCode(err, client.CodeUnknownAccount) && payment.PublicKey.IsZero() {
+		return fmt.Errorf("%w; pass the --public-key of the intended receiver's `account open` as --to-key", err)
 	} else if receipt == nil {
 		return err
 	} else if err != nil {
@@ -124,14 +126,9 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 	return checkReceipt(ctx, receipt)
 }
 
-// checkReceiverKeyFlag fails unless --to-key is given exactly for a transfer to another account that is not in the genesis.
+// checkReceiverKeyFlag fails if --to-key is given for a receiver that has no opening key.
 func checkReceiverKeyFlag(command *cobra.Command, payment chain.Payment, genesis *chain.Genesis) error {
-	isRequired := int(payment.To) >= genesis.AccountCount && payment.To != payment.From && !payment.IsOpening()
-	switch isGiven := command.Flags().Changed("to-key"); {
-	case isRequired && !isGiven:
-		return newUsageError("account %d is an opened account, and a recovery or a restore can give its index to another owner; "+
-			"pass the --public-key of the intended receiver's `account open` as --to-key", payment.To)
-	case isGiven && !isRequired:
+	if command.Flags().Changed("to-key") && (int(payment.To) < genesis.AccountCount || payment.To == payment.From) {
 		return newUsageError("--to-key does not apply, since account %d is in the genesis or is the sender", payment.To)
 	}
 	return nil

@@ -128,11 +128,16 @@ func (r *run) checkSenderKeys(ctx context.Context, source *trace.Trace) error {
 	return err
 }
 
-// checkReceiverKeys fails unless exactly the rows to opened accounts have a to_key, and each is its receiver's opening key.
+// checkReceiverKeys fails unless each to_key is its receiver's opening key, and the rows to an account that needs that key have one.
 func (r *run) checkReceiverKeys(ctx context.Context, source *trace.Trace) error {
-	if account := source.HighestKeylessReceiver; int(account) >= r.ledger.Genesis.AccountCount {
-		return fmt.Errorf("account %d is an opened account, so each row to it needs the column to_key: the key with which the intended receiver was opened", account)
-	} else if len(source.ReceiverKeys) == 0 {
+	if int(source.HighestKeylessReceiver) >= r.ledger.Genesis.AccountCount { // If any account needs its key, so do all later ones.
+		if account, err := r.ledger.ReadAccount(ctx, source.HighestKeylessReceiver); err != nil {
+			return err
+		} else if account.NeedsOpeningKey {
+			return fmt.Errorf("account %d was opened after a recovery or a restore, so each row to it needs the column to_key: the key with which the intended receiver was opened", account.Index)
+		}
+	}
+	if len(source.ReceiverKeys) == 0 {
 		return nil
 	}
 	reader, err := r.ledger.OpenReader(ctx)

@@ -61,7 +61,7 @@ func (s *Server) explainOutcome(outcome chain.Outcome) string {
 	case chain.KeyPending:
 		return "the account's previous replacement is not in force yet; wait for its key_height, and sign with that key"
 	case chain.KeyReused:
-		return "a key opens only one account, and an account never returns to an earlier key; /v1/account-changes?public_key= lists the uses of this key"
+		return "the account has or has had this key, and never returns to an earlier one"
 	case chain.KeyLimit:
 		return fmt.Sprintf("an account may replace its key %d times, and only %d times once all accounts together have made %d further replacements",
 			keytable.MaxAccountReplacements, keytable.GuaranteedReplacements, keytable.MaxBorrowedReplacements)

@@ -128,7 +128,7 @@ type Ledger interface {
 	GetSupply() *big.Int
 	CountAccounts() int
 	AppendKeys(keys []keytable.Key, account uint32, limit int) []keytable.Key
-	GetOpeningKey(account uint32) chain.PublicKey
+	GetOpening(account uint32) (key chain.PublicKey, height uint64)
 }
 
 // NewLedger returns the accounts of state.

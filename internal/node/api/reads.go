@@ -80,11 +80,16 @@ func (s *Server) readAccounts(index uint64, read func(ledger Ledger, height uint
 
 func (s *Server) getAccount(_ context.Context, _ State, input *accountInput) (account client.Account, err error) {
 	account.Index = uint32(input.Index)
+	var openingKey chain.PublicKey
+	var openingHeight uint64
 	err = s.readAccounts(input.Index, func(ledger Ledger, height uint64) {
 		account.Balance, account.NextNonce, account.AcceptedHeight = ledger.GetBalance(account.Index), ledger.GetNextNonce(account.Index), height
 		s.describeKeys(&account, ledger.AppendKeys(nil, account.Index, 2))
-		account.OpeningKey = ledger.GetOpeningKey(account.Index).String()
+		openingKey, openingHeight = ledger.GetOpening(account.Index)
 	})
+	if account.OpeningKey = openingKey.String(); err == nil && !openingKey.IsZero() {
+		account.NeedsOpeningKey, err = s.needsOpeningKey(openingHeight)
+	}
 	return account, err
 }
 

@@ -53,7 +53,7 @@ func (d *memberDecoder) decodeMember(w *waiter, data []byte) {
 	if transfer.IsAccountChange() {
 		w.err = d.server.checkNewKey(transfer.Payment)
 	} else if transfer.To != transfer.From && (int(transfer.To) >= d.server.genesis.AccountCount || !transfer.PublicKey.IsZero()) {
-		w.err = checkReceiverKey(transfer.Payment, d.keys.GetOpeningKey(transfer.To))
+		d.checkReceiver(w)
 	}
 	if d.summary.RecordCount > 0 {
 		keys := d.keys.AppendKeys(make([]keytable.Key, 0, 2), transfer.From, 2)
@@ -76,22 +76,6 @@ func (s *Server) checkNewKey(change chain.Payment) error {
 			`field "public_key" is the genesis key of account %d; an account never returns to an earlier key`, change.From)
 	}
 	return nil
-}
-
-// checkReceiverKey fails unless payment names openingKey, which is zero for a genesis account. No later block changes the result.
-// The error omits openingKey, since a sender that copies it would pay whoever has the index.
-func checkReceiverKey(payment chain.Payment, openingKey chain.PublicKey) error {
-	cause := "was opened with another key than public_key; a recovery or a restore may have given its index to another owner, " +
-		"so find the receiver with /v1/account-changes?kind=open_account&public_key="
-	switch {
-	case payment.PublicKey == openingKey:
-		return nil
-	case openingKey.IsZero():
-		cause = "is in the genesis, so a transfer to it has no public_key"
-	case payment.PublicKey.IsZero():
-		cause = "is an opened account, so a transfer to it needs public_key: the key with which the intended receiver's account was opened"
-	}
-	return newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount, "account %d %s", payment.To, cause)
 }
 
 // deferIfUndecided returns failure, unless a block that is not yet durable here gives account more than keyCount keys.
@@ -134,10 +118,7 @@ func (d *memberDecoder) tryOtherKeys(w *waiter) {
 		nextKeyHeight = key.FirstHeight
 	}
 	if len(keys) == maxTriedKeys && keys[maxTriedKeys-1].Number > 0 {
-		w.err = s.backend.ReadLedger(func(accounts Ledger, _ uint64) {
-			w.IsSettled = accounts.GetNonceState(w.Transfer.NonceKey()) != ledger.NonceUnused
-		})
-		if w.IsSettled || w.err != nil {
+		if w.err = s.checkSettled(w); w.IsSettled || w.err != nil {
 			return
 		}
 	}

@@ -53,18 +53,20 @@ func (l *Lease) settleAbandoned(ctx context.Context, abandoned []*Lease) error {
 			return lastAwaited.newUndecidedError()
 		}
 	}
-	closing := map[chain.NonceKey]bool{}
+	closing, mayOpenGap := map[chain.NonceKey]bool{}, map[chain.NonceKey]bool{}
 	for index, other := range abandoned {
 		for _, key := range nonces[index] {
+			// No command resumes a single transfer, and its repetition must not take effect beside it.
+			mayOpenGap[key] = mayOpenGap[key] || other.record.IsSingle && !other.record.HasFixedNonce
 			// The refunds of an exclusive lease depend on all its nonces. A load that runs beside a single transfer may resume other.
-			if other.record.IsExclusive || l.numberedAccounts.Contains(key.Account) && (!l.record.IsSingle || !l.IsShared) {
+			if other.record.IsExclusive || l.numberedAccounts.Contains(key.Account) && (!l.record.IsSingle || !l.IsShared || mayOpenGap[key]) {
 				closing[key] = true
 			} else if other.record.IsRenumbered {
 				l.RenumberedNonces = append(l.RenumberedNonces, key)
 			}
 		}
 	}
-	undecided, err := l.client.closeNonces(ctx, closing)
+	undecided, err := l.client.closeNonces(ctx, closing, mayOpenGap)
 	if err != nil {
 		return err
 	}
@@ -133,8 +135,8 @@ func buildClosingPayments(nonces []chain.NonceKey) (payments []chain.Payment) {
 }
 
 // closeNonces sends a transfer of amount 0 with each of nonces, and returns the undecided ones that a command may choose.
-// It leaves out a nonce that the others cannot connect to its account's next nonce, since closing it would open a gap.
-func (c *Client) closeNonces(ctx context.Context, nonces map[chain.NonceKey]bool) (map[chain.NonceKey]bool, error) {
+// Unless mayOpenGap has it, it leaves out a nonce that the others cannot connect to its account's next nonce.
+func (c *Client) closeNonces(ctx context.Context, nonces, mayOpenGap map[chain.NonceKey]bool) (map[chain.NonceKey]bool, error) {
 	undecided, counts := map[chain.NonceKey]bool{}, map[uint32]uint64{}
 	if len(nonces) == 0 {
 		return undecided, nil
@@ -152,7 +154,7 @@ func (c *Client) closeNonces(ctx context.Context, nonces map[chain.NonceKey]bool
 	}
 	keys := slices.SortedFunc(maps.Keys(nonces), func(a, b chain.NonceKey) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	keys = slices.DeleteFunc(keys, func(key chain.NonceKey) bool {
-		return key.Nonce-min(key.Nonce, table.NextNonces[key.Account]) >= counts[key.Account]
+		return !mayOpenGap[key] && key.Nonce-min(key.Nonce, table.NextNonces[key.Account]) >= counts[key.Account]
 	})
 	if len(keys) == 0 {
 		return undecided, nil

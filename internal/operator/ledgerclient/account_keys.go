@@ -152,7 +152,7 @@ func (c *Client) findEarlierChange(ctx context.Context, change chain.Payment) (*
 	case err != nil:
 		return nil, err
 	case found.Amount != change.Amount:
-		return nil, fmt.Errorf("account %d has already opened account %d for this key, with the amount %d; a key opens only one account", found.From, found.To, found.Amount)
+		return nil, fmt.Errorf("account %d has already opened account %d for this key, with the amount %d; to open a second one, pass a new --reference", found.From, found.To, found.Amount)
 	case change.IsOpening():
 		receipt.Account, receipt.To = found.To, client.NewAccount
 	case cmp.Or(account.NextPublicKey, account.PublicKey) != change.PublicKey.String():

@@ -1,11 +1,11 @@
 package ledgerclient
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -13,29 +13,38 @@ import (
 	"rowena.example/snownet/internal/payments/accountset"
 )
 
-// Beside a load, the repetition cannot close the nonce of the first opening, so both reach a block.
-func TestOpeningThatIsRepeatedDuringALoadOpensOneAccount(t *testing.T) {
+// The first opening has a nonce beside those of the load, and reaches the network only after its repetition.
+func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 	t.Parallel()
-	network, ledger := startNetwork(t)
-	network.AcceptBlocksEvery(10 * time.Millisecond)
-	opening := chain.Payment(client.NewOpening(1, client.GetPublicKey(network.GetKey(50)), 7, 0))
-	load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, load.Release()) }()
-	network.Nodes[0].SetCutOff(true)
-	first, err := ledger.SendNewPayment(cancelSoon(t), opening)
-	require.NoError(t, err)
-	require.Equal(t, client.StatusPending, first.Status)
+	for name, endsLoad := range map[string]bool{"during": false, "after": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, ledger := startNetwork(t)
+			network.AcceptBlocksEvery(10 * time.Millisecond)
+			load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+			require.NoError(t, err)
+			releaseLoad := sync.OnceFunc(func() { require.NoError(t, load.Release()) })
+			defer releaseLoad()
+			opening := chain.Payment(client.NewOpening(1, client.GetPublicKey(network.GetKey(50)), 7, 0))
+			interrupted, err := ledger.acquireLease(t.Context(), "transfer", leaseRecord{IsSingle: true}, nil, []accountset.Set{{{First: 1, Last: 1}}})
+			require.NoError(t, err)
+			first := opening
+			first.Nonce, err = interrupted.chooseNonce(t.Context(), opening.From)
+			require.NoError(t, err)
+			require.NoError(t, interrupted.AddPending([]chain.Payment{first}))
+			require.NoError(t, interrupted.Release())
+			_, err = ledger.submitPayment(t.Context(), chain.Payment{From: 1, To: 1}) // A row of the load.
+			require.NoError(t, err)
 
-	var repetition errgroup.Group
-	var repeated *Receipt
-	repetition.Go(func() (err error) {
-		repeated, err = ledger.SendNewPayment(t.Context(), opening)
-		return err
-	})
-	require.Eventually(t, func() bool { return network.Nodes[0].GetStatus().PendingTransfers == 2 }, 20*time.Second, 10*time.Millisecond)
-	network.Nodes[0].SetCutOff(false)
-	require.NoError(t, repetition.Wait())
-	requireBalance(t, ledger, opening.From, apitest.OpeningBalance-opening.Amount)
-	require.Equal(t, []any{client.StatusAccepted, first.ID, network.Genesis.AccountCount}, []any{repeated.Status, repeated.ID, int(repeated.Account)})
+			if endsLoad {
+				releaseLoad()
+			}
+			repeated, err := ledger.SendNewPayment(t.Context(), opening)
+			require.NoError(t, err)
+			require.EqualValues(t, apitest.AccountCount, repeated.Account)
+			delayed, err := ledger.submitPayment(t.Context(), first)
+			require.NoError(t, err)
+			require.Equal(t, client.ReasonNonceConflict, delayed.Reason)
+		})
+	}
 }

@@ -83,25 +83,17 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, lease.Release()) }()
-	if !payment.IsAccountChange() {
-		return c.sendWithUnusedNonce(ctx, lease, payment)
-	} else if receipt, err = c.findEarlierChange(ctx, payment); receipt != nil || err != nil {
-		return receipt, err
-	}
-	receipt, err = c.sendWithUnusedNonce(ctx, lease, payment)
-	if err == nil && receipt.Reason == client.ReasonKeyReused { // The change of an interrupted or concurrent command may have come first.
-		if earlier, err := c.findEarlierChange(ctx, payment); earlier != nil || err != nil {
-			return earlier, err
-		}
-	}
-	return receipt, err
-}
-
-func (c *Client) sendWithUnusedNonce(ctx context.Context, lease *Lease, payment chain.Payment) (_ *Receipt, err error) {
+	requested := payment
 	payment.Reference = cmp.Or(payment.Reference, DrawReference())
 	for range maxNonceAttempts {
 		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)
+		}
+		// This follows the choice, so an equal change of another command is either found, or competes for the nonce.
+		if payment.IsAccountChange() {
+			if earlier, err := c.findEarlierChange(ctx, requested); earlier != nil || err != nil {
+				return earlier, err
+			}
 		}
 		if err := lease.AddPending([]chain.Payment{payment}); err != nil {
 			return nil, err

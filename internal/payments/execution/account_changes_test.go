@@ -109,7 +109,7 @@ func TestTransferPaysOnlyTheAccountThatWasOpenedWithItsKey(t *testing.T) {
 	s := newAccountState(t, 0)
 	requireOpeningKey := func(parent *Result, openingKey int) {
 		for key := range 3 {
-			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, firstOpened, 9, 0), key), key == openingKey)
+			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, firstOpened, 9, 0), key), key == openingKey || key == 0)
 			requireHoldable(t, s, parent, addReceiverKey(buildPayment(0, 1, 9, 0), key), key == 0)
 		}
 	}
@@ -125,20 +125,11 @@ func TestTransferPaysOnlyTheAccountThatWasOpenedWithItsKey(t *testing.T) {
 	requireHoldable(t, s, nil, buildPayment(firstOpened, firstOpened, 1, 1), true)
 }
 
-func TestKeyOpensOneAccount(t *testing.T) {
+// Blocks of release 4 have both, so no later release may execute them otherwise.
+func TestKeyOpensSeveralAccountsThatABareIndexPays(t *testing.T) {
 	s := newAccountState(t, 0)
-	_, parent := s.Build(nil, chain.Header{}, nil, []chain.Transfer{buildOpening(0, 101, 1), buildOpening(1, 0, 1), buildOpening(2, 0, 1)})
-	require.Equal(t, []chain.Outcome{chain.InsufficientFunds, chain.Accepted, chain.KeyReused}, parent.Outcomes)
-	repeated, expected := []chain.Transfer{buildOpening(3, 0, 2), buildOpening(0, 0, 1)}, []chain.Outcome{chain.Accepted, chain.KeyReused}
-	repeated[1].From = 1
-	_, child := s.Build(parent, chain.Header{}, nil, repeated)
-	require.Equal(t, expected, child.Outcomes, "after an undecided block")
-	s.Commit(parent)
-	restored, err := DecodeState(s.genesis, s.Encode())
-	require.NoError(t, err)
-	for _, state := range []*State{s.Clone(), restored, s} {
-		require.Equal(t, expected, acceptTransfers(t, state, repeated...).Outcomes)
-	}
+	require.Equal(t, []chain.Outcome{chain.Accepted, chain.Accepted}, acceptTransfers(t, s, buildOpening(1, 0, 1), buildOpening(2, 0, 1)).Outcomes)
+	require.Equal(t, []chain.Outcome{chain.Accepted}, acceptTransfers(t, s, buildPayment(0, firstOpened+1, 0, 0)).Outcomes)
 }
 
 func TestRejectedAccountChangeUsesOnlyItsNonce(t *testing.T) {

@@ -4,7 +4,7 @@
 // height h+Depth on. An account has at most one key that is not yet in force, and never gets an earlier key again. The
 // genesis keys are not in the table: the zero chain.PublicKey stands for them. journal/opening-accounts.md has the argument.
 //
-// A key opens at most one account. That opening key identifies the account on every branch and in every epoch, which its index does not.
+// An account's opening key identifies its owner on every branch and in every epoch, which its index does not.
 //
 // Blocks execute on a View, which Commit writes to the Table. Only the methods that say so may run during a Commit.
 package keytable
@@ -71,8 +71,6 @@ func (t *totals) addRecord(added *record) {
 	t.RecordCount, t.Hash, t.lastHeight = t.RecordCount+1, added.extendHash(t.Hash), added.height
 }
 
-type keySet map[[chain.PublicKeySize]byte]struct{}
-
 // Table is the committed log, with its indexes.
 type Table struct {
 	genesis *chain.Genesis
@@ -84,12 +82,11 @@ type Table struct {
 	openings     []int32
 	replacements map[uint32]int32
 	byNonce      map[chain.NonceKey]int32
-	openingKeys  keySet
 }
 
 // New returns the table at genesis.
 func New(genesis *chain.Genesis) *Table {
-	table := &Table{genesis: genesis, replacements: map[uint32]int32{}, byNonce: map[chain.NonceKey]int32{}, openingKeys: keySet{}}
+	table := &Table{genesis: genesis, replacements: map[uint32]int32{}, byNonce: map[chain.NonceKey]int32{}}
 	table.committed.table = table
 	return table
 }
@@ -120,7 +117,7 @@ func (t *Table) appendRecords(records []record, after totals) {
 	for i := range records {
 		added, position := &records[i], int32(len(t.records)+i)
 		if t.byNonce[chain.NonceKey{Account: added.sender, Nonce: added.nonce}] = position; added.isOpening() {
-			t.openings, t.openingKeys[added.key] = append(t.openings, position), struct{}{}
+			t.openings = append(t.openings, position)
 		} else {
 			t.replacements[added.account] = position
 		}
@@ -169,14 +166,15 @@ func (t *Table) AppendKeys(keys []Key, account uint32, limit int) []Key {
 	return keys
 }
 
-// GetOpeningKey returns the key with which account was opened, or zero if no opening has created it. It may run during a Commit.
-func (t *Table) GetOpeningKey(account uint32) chain.PublicKey {
+// GetOpening returns the key and the height of the opening of account, or zeros if no opening has created it. It may run during a Commit.
+func (t *Table) GetOpening(account uint32) (key chain.PublicKey, height uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	if index := int(account) - t.genesis.AccountCount; index >= 0 && index < len(t.openings) {
-		return chain.NewPublicKey(t.records[t.openings[index]].key)
+		opening := &t.records[t.openings[index]]
+		return chain.NewPublicKey(opening.key), opening.height
 	}
-	return chain.PublicKey{}
+	return key, 0
 }
 
 // FindNonceUse returns the accepted account change that used key, if one did. It may run during a Commit.

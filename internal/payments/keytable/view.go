@@ -18,7 +18,6 @@ type layer struct {
 	firstPosition int32
 	records       []record
 	latest        map[uint32]int32
-	openingKeys   keySet
 }
 
 // GetCommitted returns the committed state, which each Commit changes. Blocks execute on a NewChild of it.
@@ -88,7 +87,7 @@ const (
 	Early
 	// Replaced means that neither this block nor any descendant can hold the transfer.
 	Replaced
-	// Unknown means that the view lacks one of the accounts or the sender's key, or that the transfer does not have the receiver's opening key.
+	// Unknown means that the view lacks one of the accounts or the sender's key, or that the transfer has another key than the receiver's opening key.
 	Unknown
 )
 
@@ -104,10 +103,10 @@ func (v *View) CheckTransfer(transfer *chain.Transfer, height uint64) Authority 
 		return authority
 	case int(transfer.To) < v.table.genesis.AccountCount && transfer.PublicKey.IsZero():
 		return authority
-	case int(transfer.To) < v.table.genesis.AccountCount || int(transfer.To) >= v.CountAccounts() || transfer.PublicKey.IsZero():
+	case int(transfer.To) < v.table.genesis.AccountCount || int(transfer.To) >= v.CountAccounts():
 		return Unknown
 	}
-	if opening := v.findOpening(transfer.To); opening.key != transfer.PublicKey.Bytes() {
+	if opening := v.findOpening(transfer.To); !transfer.PublicKey.IsZero() && opening.key != transfer.PublicKey.Bytes() {
 		return Unknown
 	} else if authority == Authorized && opening.height >= height {
 		return Early
@@ -145,20 +144,10 @@ func (v *View) FindKey(account uint32, key chain.PublicKey, height uint64) (numb
 	return -1, Unknown
 }
 
-func (v *View) hasOpeningKey(key [chain.PublicKeySize]byte) bool {
-	_, isFound := v.table.openingKeys[key]
-	for current := v.layer; current != nil && !isFound; current = current.parent {
-		_, isFound = current.openingKeys[key]
-	}
-	return isFound
-}
-
 // CheckChange returns chain.Accepted, or the outcome that rejects an account change of the view's block at height.
 func (v *View) CheckChange(change *chain.Payment, height uint64) chain.Outcome {
 	if change.IsOpening() {
-		if v.hasOpeningKey(change.PublicKey.Bytes()) {
-			return chain.KeyReused
-		} else if v.totals.OpenedCount >= v.table.genesis.Parameters.OpenedAccounts {
+		if v.totals.OpenedCount >= v.table.genesis.Parameters.OpenedAccounts {
 			return chain.AccountLimit
 		}
 		return chain.Accepted
@@ -179,15 +168,13 @@ func (v *View) CheckChange(change *chain.Payment, height uint64) chain.Outcome {
 // AddChange records an accepted account change of the view's block at height.
 func (v *View) AddChange(change *chain.Payment, height uint64) {
 	if !v.ownsLayer {
-		v.layer, v.ownsLayer = &layer{parent: v.layer, firstPosition: int32(v.totals.RecordCount), latest: map[uint32]int32{}, openingKeys: keySet{}}, true
+		v.layer, v.ownsLayer = &layer{parent: v.layer, firstPosition: int32(v.totals.RecordCount), latest: map[uint32]int32{}}, true
 	}
 	added := record{
 		key: change.PublicKey.Bytes(), sender: change.From, account: uint32(v.CountAccounts()),
 		amount: change.Amount, nonce: change.Nonce, reference: change.Reference, height: height,
 	}
-	if change.IsOpening() {
-		v.layer.openingKeys[added.key] = struct{}{}
-	} else {
+	if !change.IsOpening() {
 		added.account = change.From
 	}
 	v.linkRecord(&added)

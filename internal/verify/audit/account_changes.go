@@ -23,8 +23,6 @@ type modelKeys struct {
 	byAccount map[uint32][]int
 	// openingHeights has the height of each opening among changes.
 	openingHeights []uint64
-	// openingKeys has the key of each opening among changes.
-	openingKeys map[client.PublicKey]bool
 	// forgottenHeight is that of the last block that was not replayed.
 	forgottenHeight uint64
 }
@@ -81,12 +79,12 @@ func (m *model) checkSenderKey(height uint64, transfer client.BlockTransfer) err
 	return nil
 }
 
-// checkReceiverKey checks that a transfer to another account has that account's opening key, or none for an account of the genesis.
+// checkReceiverKey checks that a transfer has no key, or its receiver's opening key.
 func (m *model) checkReceiverKey(transfer client.BlockTransfer) error {
-	if transfer.Kind != "" || transfer.To == transfer.From {
+	if transfer.Kind != "" || transfer.PublicKey.IsZero() {
 		return nil
 	}
-	isValid := transfer.PublicKey.IsZero() == (int(transfer.To) < m.keys.genesis.AccountCount)
+	isValid := int(transfer.To) >= m.keys.genesis.AccountCount
 	if indexes := m.keys.byAccount[transfer.To]; len(indexes) > 0 && m.keys.changes[indexes[0]].Kind == client.KindOpenAccount {
 		isValid = transfer.PublicKey == m.keys.changes[indexes[0]].PublicKey
 	}
@@ -102,8 +100,6 @@ func (m *model) applyAccountChange(height uint64, transfer client.BlockTransfer)
 	k, expected := &m.keys, ""
 	indexes := k.byAccount[transfer.From]
 	switch {
-	case transfer.Kind == client.KindOpenAccount && k.openingKeys[transfer.PublicKey]:
-		expected = client.ReasonKeyReused
 	case transfer.Kind == client.KindOpenAccount:
 		if transfer.Status != client.StatusAccepted && len(m.accounts) == k.genesis.GetMaxAccountCount() {
 			expected = client.ReasonAccountLimit
@@ -125,7 +121,7 @@ func (m *model) applyAccountChange(height uint64, transfer client.BlockTransfer)
 		k.byAccount[transfer.To] = append(k.byAccount[transfer.To], len(k.changes))
 		k.changes = append(k.changes, client.AccountChange{Kind: transfer.Kind, Payment: transfer.Payment, Height: height, KeyHeight: height + k.genesis.Parameters.Depth})
 		if transfer.Kind == client.KindOpenAccount {
-			k.openingHeights, k.openingKeys[transfer.PublicKey] = append(k.openingHeights, height), true
+			k.openingHeights = append(k.openingHeights, height)
 		}
 	}
 	return isRejected, nil

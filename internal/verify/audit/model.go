@@ -39,7 +39,7 @@ type model struct {
 
 func newModel(openingBalances []uint64, genesis *chain.Genesis) *model {
 	m := &model{accounts: make([]modelAccount, len(openingBalances)), usedNonces: newNonceTable(len(openingBalances)), supply: genesis.Supply, complete: true, knowsRules: true}
-	m.keys = modelKeys{genesis: genesis, byAccount: map[uint32][]int{}, openingKeys: map[client.PublicKey]bool{}}
+	m.keys = modelKeys{genesis: genesis, byAccount: map[uint32][]int{}}
 	for index, balance := range openingBalances {
 		m.accounts[index] = modelAccount{low: balance, high: balance}
 	}
@@ -48,7 +48,7 @@ func newModel(openingBalances []uint64, genesis *chain.Genesis) *model {
 
 // forgetBalances makes every balance unknown, because the blocks up to height were not replayed.
 func (m *model) forgetBalances(height uint64) {
-	m.complete, m.keys = false, modelKeys{genesis: m.keys.genesis, byAccount: map[uint32][]int{}, openingKeys: map[client.PublicKey]bool{}, forgottenHeight: height}
+	m.complete, m.keys = false, modelKeys{genesis: m.keys.genesis, byAccount: map[uint32][]int{}, forgottenHeight: height}
 	for index := range m.accounts {
 		account := &m.accounts[index]
 		account.low, account.high, account.changedHeight = 0, m.supply, height

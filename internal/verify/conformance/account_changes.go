@@ -69,20 +69,8 @@ func checkAccountChanges(s *session) {
 	s.expect(slices.Contains(s.readBlock(opened.Height).Transfers, entry), "block %d lacks the opening of account %d", opened.Height, opened.Account)
 	account := s.readAccount(opened.Account)
 	s.expect(account.PublicKey == opening.PublicKey.String(), "account %d has the key %s, expected %s", opened.Account, account.PublicKey, opening.PublicKey)
-	s.expectOutcome("a second opening for one key", s.submit(s.newOpening(opening.PublicKey, 0)), client.StatusRejected, client.ReasonKeyReused)
-	checkReceiverKey(s, opened.Account, opening.PublicKey)
 	s.waitForKey(opened.KeyHeight)
 	checkKeyReplacement(s, opened.Account, key)
-}
-
-func checkReceiverKey(s *session, account uint32, openingKey client.PublicKey) {
-	payment := s.newPayment(0)
-	payment.To = account
-	for _, payment.PublicKey = range []client.PublicKey{{}, client.GetPublicKey(generateKey())} {
-		s.postTransfers(s.signPayment(payment), 0).expectError("a transfer to an opened account without its opening key", http.StatusUnprocessableEntity, client.CodeUnknownAccount)
-	}
-	payment.PublicKey = openingKey
-	s.expectAccepted("a transfer to an opened account with its opening key", s.submit(payment))
 }
 
 func checkKeyReplacement(s *session, account uint32, oldKey ed25519.PrivateKey) {

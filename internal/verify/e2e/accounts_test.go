@@ -153,8 +153,10 @@ func TestTransferDoesNotPayTheNextOwnerOfADroppedIndex(t *testing.T) {
 		node := client.New(n.listNodes()[0].APIURL)
 		for _, key := range append(slices.Delete(slices.Clone(keys), ownerIndex, ownerIndex+1), "") {
 			payment := client.Payment{From: 3, To: index, Amount: amount}
-			if key == "" {
-				n.startCommand("transfer --from 1 --to %d --amount %d", index, amount).expectExit(2, "--to-key")
+			if key == "" && ownerIndex == 0 {
+				continue // No recovery or restore preceded this opening, so its bare index is valid.
+			} else if key == "" {
+				n.startCommand("transfer --from 1 --to %d --amount %d", index, amount).expectExit(1, "--to-key")
 			} else {
 				payment.PublicKey, _ = client.ParsePublicKey(key)
 				n.startCommand("transfer --from 1 --to %d --to-key %s --amount %d", index, key, amount).expectExit(1, "another owner")

@@ -39,15 +39,6 @@ func (l *referenceLedger) listKeys(account uint32) []referenceKey {
 	return l.keys[account]
 }
 
-func (l *referenceLedger) hasOpeningKey(key chain.PublicKey) bool {
-	for account := l.genesis.AccountCount; account < len(l.balances); account++ {
-		if l.keys[uint32(account)][0].key == key {
-			return true
-		}
-	}
-	return false
-}
-
 // findKeyInForce returns an index of listKeys, or -1.
 func (l *referenceLedger) findKeyInForce(account uint32, height uint64) int {
 	keys := l.listKeys(account)
@@ -65,7 +56,7 @@ func (l *referenceLedger) applyBlock(block *chain.Block) (outcomes []chain.Outco
 		number := l.findKeyInForce(transfer.From, block.Height)
 		if number < 0 || l.listKeys(transfer.From)[number].key != transfer.SenderKey || int(transfer.To) >= accountCount && !transfer.IsOpening() {
 			return outcomes, fmt.Errorf("%+v, whose key %q is not in force or whose receiver does not exist", transfer.Payment, transfer.SenderKey)
-		} else if !transfer.IsAccountChange() && transfer.To != transfer.From && transfer.PublicKey != l.listKeys(transfer.To)[0].key {
+		} else if !transfer.IsAccountChange() && !transfer.PublicKey.IsZero() && transfer.PublicKey != l.listKeys(transfer.To)[0].key {
 			return outcomes, fmt.Errorf("%+v, whose receiver was opened with the key %q", transfer.Payment, l.listKeys(transfer.To)[0].key)
 		} else if _, isUsed := l.uses[transfer.NonceKey()]; isUsed {
 			outcomes[index] = chain.NonceUsed
@@ -82,8 +73,6 @@ func (l *referenceLedger) applyBlock(block *chain.Block) (outcomes []chain.Outco
 func (l *referenceLedger) applyPayment(payment chain.Payment, height uint64) chain.NonceUse {
 	use, keys := chain.NonceUse{Payment: payment, Height: height, Outcome: chain.Accepted}, l.keys[payment.From]
 	switch {
-	case payment.IsOpening() && l.hasOpeningKey(payment.PublicKey):
-		use.Outcome = chain.KeyReused
 	case payment.IsOpening() && len(l.balances) == l.genesis.GetMaxAccountCount():
 		use.Outcome = chain.AccountLimit
 	case payment.IsKeyReplacement() && slices.ContainsFunc(keys, func(earlier referenceKey) bool { return earlier.key == payment.PublicKey }):

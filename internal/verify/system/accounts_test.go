@@ -57,11 +57,6 @@ func (b referenceBlock) findKeyInForce(account uint32, height uint64) (key clien
 // findKeyRejection returns the reason for which the block at height must reject an account change whatever its funds, or "".
 func (b referenceBlock) findKeyRejection(change client.BlockTransfer, height uint64) string {
 	given := b.keys[change.From]
-	for account, keys := range b.keys {
-		if change.Kind == client.KindOpenAccount && account >= accountCount && keys[0].key == change.PublicKey {
-			return client.ReasonKeyReused
-		}
-	}
 	switch {
 	case change.Kind != client.KindSetKey || len(given) == 0:
 		return ""
