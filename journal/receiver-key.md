@@ -4,6 +4,8 @@
 opened an account, restored an earlier backup, opened another, and paid the remembered index: the second customer got the money. Only the Python and TypeScript
 `Payer` checked the owner. A raw HTTP client, the Go SDK, `transfer` and `replay` did not, and the documented remedy for `chain_replaced` is to send one's transfers again.
 
+The sections up to "What went wrong" describe the first design. [The second](#the-second-design) replaced its two rules of execution.
+
 ## Options
 
 Each was checked against four histories: one restore, two restores of one backup, a later `recover --keep` that returns to the older branch, and a transfer
@@ -47,3 +49,26 @@ One run of `BenchmarkOpenedAccounts` with a million accounts, on a busy Xeon, ag
 
 - A verdict's hash covered the key only of an account change. With the new meaning of `IsAccountChange` it would have omitted the receiver's key, so a proposer could have changed it under a valid verdict.
 - The simulator's reference ledger asked `IsAccountChange` after it had replaced an opening's `to` by the new index.
+
+## The second design
+
+The first one assumed that no release had opened accounts yet. Release 4 had, so its chains [became invalid](bugs/bug-receiver-key-invalidates-release-4.md).
+
+| Option | Verdict |
+| --- | --- |
+| A new chain format that demands the key | Rule versions from 3 are the users', so the switch needs an activation of its own. Every program that pays an opened account stops on that day |
+| Keep `key_reused`, with a mark in the block | Needs the same switch, and breaks a service that opens all accounts with one key, which release 4 documents |
+| Drop the signed key, and check an unsigned one | Nothing changes on the chain, but the next owner can submit a transfer from a dropped block |
+| Execution checks a key if there is one, and admission demands it where an index can have had another owner | Chosen |
+
+An index can have had another owner only if an epoch began before its opening. A network that was never recovered or restored therefore works as in release 4.
+Admission suffices, since validators do not lie, and a recovery or a restore empties the pools. A node learns from gossip whether a validator runs release 4.
+Until none does, it admits what that release would. The set of opening keys is gone, and an account takes 176 bytes again.
+
+What it leaves:
+
+- A client that learns an index on a restored clone, and pays it without a key on the original chain, pays that chain's owner. On the clone it needs the key.
+- Accounts that share an opening key are not told apart, so a payment can reach another account of the same key holder.
+- For a few seconds at the end of an upgrade, one node may refuse a bare index that another admits.
+- `check` sends no transfer with a key, because that would end the way back to release 4.
+- The repeated `account open` needed [a fix of its own](bugs/bug-repeated-open-makes-two-accounts.md).
