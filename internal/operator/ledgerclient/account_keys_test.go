@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -11,12 +12,13 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // The first opening has a nonce beside those of the load, and reaches the network only after its repetition.
 func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 	t.Parallel()
-	for name, endsLoad := range map[string]bool{"during": false, "after": true} {
+	for _, name := range []string{"during", "after", "in another directory"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, ledger := startNetwork(t)
@@ -36,15 +38,27 @@ func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 			_, err = ledger.submitPayment(t.Context(), chain.Payment{From: 1, To: 1}) // A row of the load.
 			require.NoError(t, err)
 
-			if endsLoad {
+			if name != "during" {
 				releaseLoad()
+			}
+			if name == "in another directory" {
+				ledger, err = New(&testNetwork{Network: network.Network, directory: t.TempDir()})
+				require.NoError(t, err)
 			}
 			repeated, err := ledger.SendNewPayment(t.Context(), opening)
 			require.NoError(t, err)
 			require.EqualValues(t, apitest.AccountCount, repeated.Account)
 			delayed, err := ledger.submitPayment(t.Context(), first)
 			require.NoError(t, err)
-			require.Equal(t, client.ReasonNonceConflict, delayed.Reason)
+			var violation error
+			if delayed.Reason != client.ReasonNonceConflict {
+				violation = fmt.Errorf("the first opening is %s too", delayed.Status)
+			}
+			if name == "in another directory" {
+				knownissue.ExpectFailure(t, "repeated-opening-from-another-directory", violation)
+			} else {
+				require.NoError(t, violation)
+			}
 		})
 	}
 }
