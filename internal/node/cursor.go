@@ -1,10 +1,12 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/node/p2p"
 )
@@ -34,8 +36,13 @@ func (n *Node) HasRelease4Peer() bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if s := n.currentSession.Load(); s != nil && time.Since(cache.checkedAt) >= peerReleaseCacheTime {
+		var staying []chain.Validator
+		if members := n.getCurrentRoster(); members != nil {
+			staying = members.ListMembers(math.MaxUint64 - 1)
+		}
 		cache.checkedAt, cache.hasRelease4Peer = time.Now(), slices.ContainsFunc(s.network.ListPeers(), func(peer p2p.Peer) bool {
-			return peer.IsOfRelease4() && time.Since(peer.LastHeard) < liveEndpointAge
+			return peer.IsOfRelease4() && (time.Since(peer.LastHeard) < liveEndpointAge ||
+				slices.ContainsFunc(staying, func(member chain.Validator) bool { return member.ID == peer.ID }))
 		})
 	}
 	return cache.hasRelease4Peer

@@ -18,7 +18,8 @@ import (
 type CursorBackend interface {
 	// ListEpochStarts returns those of the accepted chain, oldest first, or ErrUnavailable.
 	ListEpochStarts() ([]ancestry.EpochStart, error)
-	// HasRelease4Peer reports whether a live peer would refuse a cursor with a position.
+	// HasRelease4Peer reports whether a live peer or a member of the roster was last seen on release 4, which
+	// would refuse a cursor with a position, and a block with a receiver's key.
 	HasRelease4Peer() bool
 }
 
