@@ -51,7 +51,7 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.AddCommand(newRecoveryTipCommand(app), newReplayLogCommand(app))
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
-	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts` or nodes that do not answer and never run again")
+	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts`, nodes or history stores that do not answer and never return")
 	command.Flags().Func("keep", "the `ID` of the last block of the branch to keep, if the disks hold several", func(text string) error {
 		return options.Keep.UnmarshalText([]byte(text))
 	})

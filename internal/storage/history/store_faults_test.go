@@ -316,12 +316,13 @@ func TestStoreOfRelease4IsMarkedOnlyByAnObjectOfItsChain(t *testing.T) {
 
 func TestFullDiskDropsSegmentsWithoutRoomForAStubOrTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, t.TempDir())
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true)
 		require.NoError(t, a.Sync())
 		sealed, _ := filepath.Glob(filepath.Join(a.directory, "history", "*"+history.SealedSuffix))
 		a.restart(func() {
+			a.options.Stores.URLs = []string{"file://" + t.TempDir()}
 			a.options.Files = &hookedFiles{unsyncedFiles: a.options.Files.(unsyncedFiles), beforeAccess: func(path string, isWrite bool) error {
-				if _, err := os.Stat(sealed[0]); err == nil && isWrite && strings.Contains(path, ".stub") {
+				if _, err := os.Stat(sealed[0]); err == nil && isWrite && (strings.Contains(path, ".stub") || strings.Contains(path, "history/stores")) {
 					return syscall.ENOSPC
 				}
 				return nil

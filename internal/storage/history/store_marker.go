@@ -206,9 +206,9 @@ func (r *tieringRound) identifyStore(store *objectStore) error {
 	}
 	id := store.markerIDs[0]
 	store.id.Store(&id)
-	r.stores.config.IDs[store.url] = id
+	r.stores.config.IDs[store.url], r.stores.isUnrecorded = id, true
 	r.listStore(store)
-	return r.stores.recordConfig()
+	return nil
 }
 
 // hasOwnObject reports whether store yields an intact object of this chain.

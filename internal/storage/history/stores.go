@@ -52,10 +52,11 @@ func (c StoreConfig) DropsSegments() bool { return len(c.URLs) >= c.getRequiredC
 // storeSet is the stores of a StoreConfig. Its zero value has none.
 type storeSet struct {
 	members []*objectStore
-	// config is what the file at path should hold.
-	config StoreConfig
-	files  vfs.FileSystem
-	path   string
+	// config is what the file at path holds, unless isUnrecorded.
+	config       StoreConfig
+	isUnrecorded bool
+	files        vfs.FileSystem
+	path         string
 	// requiredCopies stores must hold a block before the disk may drop it.
 	requiredCopies int
 	// ctx ends with the History.
@@ -106,10 +107,11 @@ func openStoreSet(files vfs.FileSystem, directory string, config StoreConfig, ma
 		set.members = append(set.members, store)
 	}
 	set.ctx, set.cancel = context.WithCancel(context.Background())
-	if !isGiven || slices.Equal(config.URLs, recorded.URLs) && config.IsDurable == recorded.IsDurable && maps.Equal(set.config.IDs, recorded.IDs) {
-		return set, nil
+	set.isUnrecorded = isGiven && !(slices.Equal(config.URLs, recorded.URLs) && config.IsDurable == recorded.IsDurable && maps.Equal(set.config.IDs, recorded.IDs))
+	if err = set.recordConfig(); storage.IsDiskFull(err) { // A new store may be what frees the disk. UpdateStores repeats the write.
+		err = nil
 	}
-	return set, set.recordConfig()
+	return set, err
 }
 
 // openRecordedStores is openStoreSet for a tool. The set's calls end with ctx, or with its cancel function.
@@ -123,11 +125,15 @@ func openRecordedStores(ctx context.Context, directory string) (storeSet, error)
 }
 
 func (s *storeSet) recordConfig() error {
-	encoded, err := json.Marshal(s.config)
-	if err != nil {
-		return err
+	if !s.isUnrecorded {
+		return nil
 	}
-	return vfs.WriteAtomically(s.files, s.path, encoded)
+	encoded, err := json.Marshal(s.config)
+	if err == nil {
+		err = vfs.WriteAtomically(s.files, s.path, encoded)
+	}
+	s.isUnrecorded = err != nil
+	return err
 }
 
 // preferResponsive makes the store that first returns a byte of key the first of sortByDelay. It reports whether any

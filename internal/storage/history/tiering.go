@@ -101,7 +101,7 @@ func (h *History) UpdateStores(ctx context.Context) (hasMore bool, err error) {
 	}
 	r.classifyObjects()
 	r.classifyStubs()
-	for _, step := range []func() error{r.repairObjects, r.uploadObjects, r.dropSegments, r.adoptObjects} {
+	for _, step := range []func() error{r.repairObjects, r.uploadObjects, r.dropSegments, r.stores.recordConfig, r.adoptObjects} {
 		r.workCount = 0
 		err = errors.Join(err, step())
 		hasMore = hasMore || r.workCount >= objectsPerStep
@@ -575,11 +575,11 @@ func (r *tieringRound) adoptObjects() error {
 // restoreObject stores the blocks at heights from the object key, which is proven. It reports whether a store had it.
 func (r *tieringRound) restoreObject(key string, heights []interval.Range) (isRestored bool, err error) {
 	data := r.readFromHolders(key)
-	if r.splitListedObject(key, data) == nil || r.GetGeneration() != r.tiering.generation {
+	if r.splitListedObject(key, data) == nil {
 		return false, nil
 	}
 	blocks, err := DecodeBlocks(data)
-	if err != nil {
+	if err != nil || r.GetGeneration() != r.tiering.generation {
 		return false, err
 	}
 	r.freeBytes -= int64(len(data))
