@@ -352,3 +352,22 @@ func TestLostStubIsReplacedFromAnObjectWithOtherBoundaries(t *testing.T) {
 		a.requireWhole()
 	})
 }
+
+func TestReadBackCountsOnlyIfTheMarkerOutlastsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, directory)
+		a.restart(func() {
+			a.options.Files = &hookedFiles{a.options.Files.(unsyncedFiles), func(path string, isWrite bool) error {
+				if isWrite || !strings.HasPrefix(path, filepath.Join(directory, history.BlockObjectPrefix, "0")) {
+					return nil
+				}
+				markers, _ := filepath.Glob(filepath.Join(directory, history.BlockObjectPrefix, ".store-*"))
+				return os.Remove(markers[0])
+			}, 1 << 40}
+		})
+		a.runUpdates(15 * time.Second)
+		require.NotEmpty(t, listObjectPaths(t, directory))
+		require.Empty(t, a.ListStubRanges())
+	})
+}
