@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -75,19 +76,21 @@ func (n *Node) BeginDrain(token string) error {
 }
 
 // checkDuplicate fails if duplicate is a running process with this node's name that started first. The two would
-// otherwise replace each other in the roster without end. Both compare the same two start times, so
-// exactly one exits, whatever their clocks.
+// otherwise replace each other in the roster without end. Both compare the same two start times, and
+// then instances, so exactly one exits, whatever their clocks.
 func (n *Node) checkDuplicate(ctx context.Context, duplicate p2p.Peer) error {
 	// The transport uses no proxy, and keeps no connection.
 	httpClient := credential.Connector{Dialer: n.transport, Source: n.access.source}.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
 	httpClient.Timeout = duplicateProbeTimeout
 	other, err := client.New(duplicate.APIURL).WithHTTPClient(httpClient).GetStatus(ctx)
-	switch startedAtUnixMs := n.startedAt.UnixMilli(); {
+	switch order := cmp.Or(cmp.Compare(other.StartedAtUnixMs, n.startedAt.UnixMilli()), cmp.Compare(other.Instance, n.GetInstance().String())); {
 	case err != nil || other.Name != n.config.Name || other.GenesisHash != n.config.GenesisHash.String() || other.Health == client.HealthDraining:
 		// The record is that of an earlier process.
-	case other.StartedAtUnixMs < startedAtUnixMs:
+	case other.StartedAtUnixMs == n.startedAt.UnixMilli() && other.Instance == "":
+		// That may be this process, whose status names no instance yet.
+	case order < 0:
 		return fmt.Errorf("duplicate node: another process named %s already runs at %s; stop it, or give this one its own name and an empty data directory", other.Name, duplicate.APIURL)
-	case other.StartedAtUnixMs > startedAtUnixMs:
+	case order > 0:
 		n.logger.Warn("duplicate node: a later process has this node's name, and is expected to exit", "api_url", duplicate.APIURL)
 	}
 	return nil

@@ -139,7 +139,7 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	config.DataDirectory, config.GenesisDirectory = current.DataDirectory, l.getPath(GenesisDirectoryName)
 	if hostID, err := l.ReadID(); err == nil { // Only an agent's host has an ID.
 		config.Machine = hostID
-	} else if l.options.EmulatesMachines {
+	} else if l.options.EmulatesMachines && config.Verify == chain.VerifyBudgeted {
 		config.Machine = "validator " + config.Name
 	}
 	config.CredentialFile, config.CredentialUpdateFile = l.options.CredentialFile, l.options.CredentialUpdateFile

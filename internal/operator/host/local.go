@@ -58,7 +58,7 @@ type Options struct {
 	ReleaseKey ed25519.PublicKey
 	Site       string
 	LoadOnly   bool
-	// EmulatesMachines makes each node a machine of its own, for a network that has no other host.
+	// EmulatesMachines lets each node's verdicts count as those of a machine of its own, for a network that has no other host.
 	EmulatesMachines bool
 	// BindHost is the address on which nodes listen. The default is 127.0.0.1.
 	BindHost string
