@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/events"
@@ -25,7 +26,9 @@ func newTestNetwork(t *testing.T) (*apply.Executor, cluster.UpOptions) {
 	require.NoError(t, err)
 	executable := filepath.Join(t.TempDir(), "snownet") // No node starts.
 	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n"), 0o700))
-	return network, cluster.UpOptions{NodeCount: 3, AccountCount: 20, Parameters: buildTestParameters(), Executable: executable}
+	parameters := buildTestParameters()
+	parameters.Verify = chain.VerifyBudgeted // Otherwise its signature budget is refused.
+	return network, cluster.UpOptions{NodeCount: 3, AccountCount: 20, Parameters: parameters, Executable: executable}
 }
 
 func checkNodes(t *testing.T, network *apply.Executor, report *preload.Report) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type LogRequest struct {
 	LineCount int                  `json:"line_count"`
 	// SinceMs, if set, limits those to the lines of that many milliseconds, but includes the rotated files.
 	SinceMs int64 `json:"since_ms,omitempty"`
+	// Substrings, with SinceMs, limits those further to the first line of each file that contains each of them.
+	Substrings []string `json:"substrings,omitempty"`
 }
 
 // LogChunk holds complete lines of one node's log, followed by those of its standard error.
@@ -41,6 +44,8 @@ type LogChunk struct {
 	Cursor LogCursor `json:"cursor"`
 	// Times has the time of each line. For standard error, that is when the file was last written.
 	Times []time.Time `json:"times,omitempty"`
+	// IsRotated says, for a request with SinceMs, that the log's rotation may have deleted some of the requested lines.
+	IsRotated bool `json:"is_rotated,omitempty"`
 }
 
 // appendLines appends those of a file's lines that are not before since, and of them at most the last lineCount.
@@ -103,8 +108,28 @@ func (r *record) readLogFile(chunk *LogChunk, request LogRequest, fileName, rota
 			}
 		}
 	}
-	chunk.appendLines(lines, times, time.Now().Add(-time.Duration(request.SinceMs)*time.Millisecond), request.LineCount)
+	since := time.Now().Add(-time.Duration(request.SinceMs) * time.Millisecond)
+	if fileName == logFileName {
+		chunk.IsRotated = len(rotatedNames) > 0 && len(times) > 0 && !times[0].Before(since)
+	}
+	if len(request.Substrings) > 0 {
+		lines, times = selectFirstMatches(lines, times, since, request.Substrings)
+	}
+	chunk.appendLines(lines, times, since, request.LineCount)
 	return nil
+}
+
+// selectFirstMatches returns, for each of substrings, the first of lines that contains it and is not before since.
+func selectFirstMatches(lines []string, times []time.Time, since time.Time, substrings []string) (selectedLines []string, selectedTimes []time.Time) {
+	unmatched := slices.Clone(substrings)
+	for index, line := range lines {
+		if previousCount := len(unmatched); !times[index].Before(since) {
+			if unmatched = slices.DeleteFunc(unmatched, func(substring string) bool { return strings.Contains(line, substring) }); len(unmatched) < previousCount {
+				selectedLines, selectedTimes = append(selectedLines, line), append(selectedTimes, times[index])
+			}
+		}
+	}
+	return selectedLines, selectedTimes
 }
 
 // listLineTimes returns the time that each of lines states, or else the modification time of their file.

@@ -3,6 +3,7 @@ package observe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type LogOptions struct {
 	LineCount int
 	// Since, if set, selects only the lines of that long ago or later.
 	Since time.Duration
+	// Substrings, with Since, makes it a search: a host may then omit all lines but the first with each of them. ReadLogs
+	// fails, after it has visited the results, if a log may have lost lines by its rotation.
+	Substrings []string
 	// IsMerged orders the lines of all nodes by time. While following, it does so among those of one poll.
 	IsMerged bool
 	// Follow also returns new lines, until ctx ends.
@@ -53,7 +57,9 @@ func (o *Observer) ReadLogs(ctx context.Context, options LogOptions, visit func(
 	}
 	for ctx.Err() == nil {
 		chunksByHost, failures := CallHosts(ctx, group, QueryTimeout, func(ctx context.Context, address string, target host.Host) ([]host.LogChunk, error) {
-			return target.ReadLogs(ctx, host.LogRequest{Names: namesByHost[address], Cursors: cursorsByHost[address], LineCount: options.LineCount, SinceMs: options.Since.Milliseconds()})
+			return target.ReadLogs(ctx, host.LogRequest{
+				Names: namesByHost[address], Cursors: cursorsByHost[address], LineCount: options.LineCount, SinceMs: options.Since.Milliseconds(), Substrings: options.Substrings,
+			})
 		})
 		var lines []LogLine
 		for _, node := range selected {
@@ -62,6 +68,9 @@ func (o *Observer) ReadLogs(ctx context.Context, options LogOptions, visit func(
 				if len(chunk.Times) != len(chunk.Lines) && (options.IsMerged || options.Since > 0) {
 					failures[node.Host] = errors.New("its agent does not date log lines: restart it with this snownet binary")
 					continue
+				}
+				if chunk.IsRotated && len(options.Substrings) > 0 {
+					failures[node.Host] = fmt.Errorf("the log of %s was rotated, and may have lost its first lines", node.Name)
 				}
 				for index, text := range chunk.Lines {
 					line := LogLine{Node: node.Name, Text: text}

@@ -214,7 +214,10 @@ func (*ChurnAction) validateDuration(step Step) error {
 func (a *ChurnAction) applyAction(ctx context.Context, r *rehearsal, step Step, seed uint64) (string, error) {
 	options := a.ChurnOptions
 	options.Duration, options.Seed = step.Duration, seed
-	options.BeforeDelete = func(ctx context.Context, names []string) { r.keepDeletedLogs(r.readNodeLogs(ctx, names)) }
+	options.BeforeDelete = func(ctx context.Context, names []string) {
+		r.searchLogs(ctx, names)
+		r.keepDeletedLogs(r.readNodeLogs(ctx, names))
+	}
 	churned, err := cluster.Churn(ctx, r.network, options)
 	if churned == nil {
 		return "", err

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/load/explain"
@@ -23,7 +25,7 @@ import (
 )
 
 const (
-	// The last readLogLineCount lines of up to maxReadLogCount nodes are searched for errors and exercises.
+	// The last readLogLineCount lines of up to maxReadLogCount nodes are read for crashes and exercises. Every log is searched for errors.
 	readLogLineCount = 2000
 	maxReadLogCount  = 64
 	// logDirectoryName, in the output directory, receives up to maxSavedLogCount of those logs.
@@ -66,6 +68,7 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 		return // The network was not created.
 	}
 	nodes := slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return node.Unmanaged || node.State == inventory.Creating })
+	r.searchLogs(ctx, inventory.ListNames(nodes))
 	slices.Reverse(nodes)
 	suspects := map[string]bool{}
 	for _, check := range r.buildRun().Checks {
@@ -96,17 +99,64 @@ func (r *rehearsal) readLogs(ctx context.Context) {
 }
 
 func (r *rehearsal) readNodeLogs(ctx context.Context, names []string) map[string][]logRecord {
-	logs, options := map[string][]logRecord{}, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: readLogLineCount}
+	logs, err := r.readLogRecords(ctx, observe.LogOptions{Selector: plan.Selector{Names: names}, LineCount: readLogLineCount})
+	if err != nil {
+		r.network.ReportProgress("read the nodes' logs: %v", err)
+	}
+	return logs
+}
+
+func (r *rehearsal) readLogRecords(ctx context.Context, options observe.LogOptions) (map[string][]logRecord, error) {
+	logs := map[string][]logRecord{}
 	err := r.network.ReadLogs(ctx, options, func(line observe.LogLine) error {
 		record := logRecord{line: line.Text, writtenAt: line.Time}
 		_ = json.Unmarshal([]byte(line.Text), &record) // A stack dump is not JSON.
 		logs[line.Node] = append(logs[line.Node], record)
 		return nil
 	})
-	if err != nil {
-		r.network.ReportProgress("read the nodes' logs: %v", err)
+	return logs, err
+}
+
+// logSearch is what the hosts have found in the whole logs of the nodes.
+type logSearch struct {
+	mutex sync.Mutex
+	// matches has an entry for each searched node, with at least its first error and its first difference.
+	matches map[string][]logRecord
+	// err says why a part of the logs was not searched.
+	err error
+}
+
+// searchLogs adds the whole logs of the named nodes to r.logSearch.
+func (r *rehearsal) searchLogs(ctx context.Context, names []string) {
+	if len(names) == 0 {
+		return
 	}
-	return logs
+	logs, err := r.readLogRecords(ctx, observe.LogOptions{
+		Selector: plan.Selector{Names: names}, LineCount: math.MaxInt32, Since: time.Since(r.startedAt), Substrings: []string{`"level":"ERROR"`, `"difference":`},
+	})
+	search := &r.logSearch
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	if search.err = cmp.Or(search.err, err); search.matches == nil {
+		search.matches = map[string][]logRecord{}
+	}
+	for _, name := range names {
+		matches := slices.DeleteFunc(logs[name], func(record logRecord) bool { return !r.isLoggedError(record) && record.Difference == "" })
+		search.matches[name] = append(search.matches[name], matches...)
+	}
+}
+
+// listKnownRecords returns, for each node, the matches of the search and then the end of its log.
+func (r *rehearsal) listKnownRecords() map[string][]logRecord {
+	r.logSearch.mutex.Lock()
+	defer r.logSearch.mutex.Unlock()
+	records := map[string][]logRecord{}
+	for _, logs := range [...]map[string][]logRecord{r.logSearch.matches, r.logs} {
+		for name := range logs {
+			records[name] = append(records[name], logs[name]...)
+		}
+	}
+	return records
 }
 
 // keepDeletedLogs adds logs to r.deletedLogs. It keeps up to maxSavedLogCount logs with an error or
@@ -160,7 +210,7 @@ func (r *rehearsal) explainSlowestRow(ctx context.Context) {
 
 // findLoggedErrors returns the first error that each node has logged during the rehearsal.
 func (r *rehearsal) findLoggedErrors() (findings []finding.Finding) {
-	for name, records := range r.logs {
+	for name, records := range r.listKnownRecords() {
 		if index := slices.IndexFunc(records, r.isLoggedError); index >= 0 {
 			findings = append(findings, finding.New("logged_error", finding.Fail, finding.Location{Time: records[index].Time, Node: name}, "%s logged %.600s", name, records[index].line))
 		}
@@ -173,7 +223,7 @@ func (r *rehearsal) findLoggedErrors() (findings []finding.Finding) {
 func (r *rehearsal) findDivergences() []finding.Finding {
 	findings := slices.Collect(maps.Values(r.monitor.divergences))
 	var first finding.Finding
-	for name, records := range r.logs {
+	for name, records := range r.listKnownRecords() {
 		index := slices.IndexFunc(records, func(record logRecord) bool { return record.Difference != "" && !record.Time.Before(r.startedAt) })
 		if index >= 0 && (first.Node == "" || records[index].Time.Before(first.Time)) {
 			location := finding.Location{Time: records[index].Time, Node: name, Height: records[index].Height}

@@ -96,6 +96,7 @@ type rehearsal struct {
 	// logs has the log of each of loggedNodes, which begins with the most telling.
 	loggedNodes []string
 	logs        map[string][]logRecord
+	logSearch   logSearch
 	// deletedLogs has what keepDeletedLogs kept of the nodes that churn has deleted. failedLogCount of those show a failure.
 	deletedLogs      map[string][]logRecord
 	failedLogCount   int

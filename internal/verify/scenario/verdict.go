@@ -219,10 +219,13 @@ func (r *rehearsal) checkNodes() []report.Check {
 	}
 	logCheck := newNodeCheck("No node logs an error", "A node logged an error", r.findLoggedErrors())
 	if logCheck.Verdict == finding.Pass {
-		logCheck.Detail = "the logs of " + inventory.FormatNodeCount(len(r.logs))
-	}
-	if len(r.logs) == 0 {
-		logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true
+		logCheck.Detail = "the logs of " + inventory.FormatNodeCount(len(r.listKnownRecords()))
+		if r.logSearch.err != nil {
+			logCheck.Detail = r.logSearch.err.Error()
+		}
+		if len(r.logs) == 0 || r.logSearch.err != nil {
+			logCheck.Verdict, logCheck.IsEvidenceMissing = finding.Unchecked, true
+		}
 	}
 	checks := []report.Check{
 		newNodeCheck("No node diverges", "A node diverged", r.findDivergences()),

@@ -154,7 +154,11 @@ func TestEveryProblemDecidesTheVerdict(t *testing.T) {
 			r.logs["n0"] = []logRecord{{Time: restartedAt, Message: logStarted, Release: "v1"}, {Time: restartedAt, Message: logRestored, Height: 8}}
 		}, finding.Fail, "Every disk"},
 		"logged error": {func(r *rehearsal) { r.logs["n0"][0].Level, r.logs["n0"][0].Time = "ERROR", r.timeZero }, finding.Fail, "No node logs"},
-		"no logs":      {func(r *rehearsal) { r.logs = nil }, finding.Unchecked, "No node logs"},
+		"error before the end of a log": {func(r *rehearsal) {
+			r.logSearch.matches = map[string][]logRecord{"n70": {{Level: "ERROR", Time: r.timeZero}}}
+		}, finding.Fail, "No node logs"},
+		"unsearched log": {func(r *rehearsal) { r.logSearch.err = os.ErrDeadlineExceeded }, finding.Unchecked, "No node logs"},
+		"no logs":        {func(r *rehearsal) { r.logs = nil }, finding.Unchecked, "No node logs"},
 		"conformance fails once": {func(r *rehearsal) {
 			recordConformance(r, "v1", finding.Fail)
 			recordConformance(r, "v1", finding.Pass)
