@@ -54,8 +54,10 @@ type Genesis struct {
 	Supply           uint64      `json:"supply,string"`
 	Validators       []Validator `json:"validators"`
 
-	Hash    Hash `json:"-"`
-	encoded []byte
+	Hash Hash `json:"-"`
+	// IsFromRelease1 means that the stored Parameters have no Evidence.
+	IsFromRelease1 bool `json:"-"`
+	encoded        []byte
 }
 
 // NewGenesis builds and validates a genesis. The validators' random IDs make its hash unique.
@@ -88,7 +90,7 @@ func DecodeGenesis(data []byte) (*Genesis, error) {
 	if err := json.Unmarshal(data, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
-	genesis.Parameters = genesis.Parameters.Upgrade()
+	genesis.Parameters, genesis.IsFromRelease1 = genesis.Parameters.Upgrade(), genesis.Parameters.Evidence == ""
 	if err := genesis.validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}

@@ -33,8 +33,8 @@ Transfers that only the lost disks knew are gone, even if clients were told "acc
 command asks first.
 
 The command refuses while the nodes that it cannot stop may be a quorum, since two chains would then
-run, and while a validator that was started by hand does not answer, since its disk may hold newer
-blocks. --destroyed declares that the named hosts or nodes never run again.
+run, and while a disk that it cannot read may hold the only copy of accepted blocks. --destroyed
+declares that the named hosts, nodes or keys are lost, and never run again.
 
 It never chooses between chains. Unless the disks prove that they hold one, it lists the branches,
 and --keep names the one to continue.
@@ -51,7 +51,7 @@ If a quorum's disks are intact, the network is only restarted. If a quorum is se
 	command.AddCommand(newRecoveryTipCommand(app), newReplayLogCommand(app))
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "accept the loss without a prompt")
 	command.Flags().BoolVar(&options.Force, "force", false, "begin a new epoch even if a quorum's disks are intact")
-	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts`, nodes or history stores that do not answer and never return")
+	command.Flags().StringSliceVar(&options.Destroyed, "destroyed", nil, "`hosts`, nodes, keys or history stores that are lost and never return")
 	command.Flags().Func("keep", "the `ID` of the last block of the branch to keep, if the disks hold several", func(text string) error {
 		return options.Keep.UnmarshalText([]byte(text))
 	})

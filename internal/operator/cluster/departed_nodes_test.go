@@ -65,8 +65,8 @@ func TestEvictedUnmanagedNodeIsListedWhileItIsDiverged(t *testing.T) {
 	for range 2 {
 		require.Len(t, discoverNodes(client.HealthDiverged), 1)
 	}
-	members, err := network.ListUnmanagedNodes()
+	stored, err := network.ReadState()
 	require.NoError(t, err)
-	require.Empty(t, members, "a recovery must not wait for the node")
+	require.Empty(t, stored.UnmanagedNodes, "a recovery must not wait for the node")
 	require.Empty(t, discoverNodes(client.HealthDraining))
 }

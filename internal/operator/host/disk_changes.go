@@ -14,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/label"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // nodeFilePattern matches the files that a node keeps in its data directory beside those of its store.
@@ -31,10 +32,27 @@ func (l *Local) wipeNode(ctx context.Context, current *record, preconditions Pre
 	if err := l.checkHistoryIsCopied(current, preconditions.Copies); err != nil {
 		return err
 	}
+	current.noteErasedKey()
 	if err := current.deleteData(); err != nil {
 		return err
 	}
 	return l.replaceInstance(current, found, label.Format)
+}
+
+// noteErasedKey adds the node's key, if it is readable, to r.ErasedKeys. The caller deletes the key, and then writes the record.
+func (r *record) noteErasedKey() {
+	if key, err := wal.ReadIdentity(r.DataDirectory); err == nil && key != 0 {
+		r.ErasedKeys = append(r.ErasedKeys, key)
+	}
+}
+
+// ListErasedKeys returns the keys that this host has deleted from the named node's data directory.
+func (l *Local) ListErasedKeys(name string) ([]chain.ValidatorID, error) {
+	current, err := l.readRecord(name)
+	if err != nil {
+		return nil, err
+	}
+	return current.ErasedKeys, nil
 }
 
 // adoptDisk makes the unavailable data directory of a stopped node a new instance with a new key.

@@ -48,6 +48,8 @@ type record struct {
 	StartFailure string `json:"start_failure,omitempty"`
 	// ReplacedInstances is NodeStatus.ReplacedInstances.
 	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
+	// ErasedKeys are those that a Wipe has deleted.
+	ErasedKeys []chain.ValidatorID `json:"erased_keys,omitempty"`
 	// Process is the most recently started process, which may have exited.
 	Process process.Identity `json:"process,omitzero"`
 	// ProcessDirectory is the node's directory when Process started. A move keeps it, and a copy does

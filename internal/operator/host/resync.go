@@ -29,6 +29,7 @@ func (l *Local) resyncNode(ctx context.Context, current *record, request ActionR
 	if err := l.checkHistoryIsCopied(current, request.Preconditions.Copies); err != nil {
 		return err
 	}
+	current.noteErasedKey()
 	if err := store.DeleteState(l.Environment.Files, current.DataDirectory); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Inventory struct {
 	Nodes []NodeStatus
 	// Theta is the share of the roster that a quorum must exceed.
 	Theta float64
+	// MayRunRelease1 means that a validator which cannot be observed may still run that release.
+	MayRunRelease1 bool
 	// ArchiveCount is the number of archive nodes with which the network was created.
 	ArchiveCount int
 	// IsMember holds the names in the roster. It is nil if no node listed them.
@@ -96,6 +98,11 @@ func (i Inventory) MayListArchive() bool {
 // IsQuorum reports whether voterCount validators are a quorum of a roster of rosterSize.
 func (i Inventory) IsQuorum(voterCount, rosterSize int) bool {
 	return voterCount >= snow.GetQuorumSize(i.Theta, rosterSize)
+}
+
+// MayBeQuorum is IsQuorum for validators whose release is unknown. A quorum of release 1 only exceeds Theta.
+func (i Inventory) MayBeQuorum(voterCount, rosterSize int) bool {
+	return i.IsQuorum(voterCount, rosterSize) || i.MayRunRelease1 && float64(voterCount) > i.Theta*float64(rosterSize)
 }
 
 // HasServingQuorum reports whether a quorum of the roster votes and serves.

@@ -120,7 +120,7 @@ func (i Inventory) listPossibleHeights() Heights {
 // vouches that the nodes on destroyedHosts, which are values of Node.Host, never run again.
 func (i Inventory) CanRecover(members, destroyedHosts []string) error {
 	running := i.ListPossiblyRunning(members, destroyedHosts)
-	if i.IsQuorum(len(running), len(members)) {
+	if i.MayBeQuorum(len(running), len(members)) {
 		return fmt.Errorf("%w: %d of %d validators could not be stopped: %s", ErrLiveQuorum, len(running), len(members), FormatNames(running))
 	}
 	return nil

@@ -44,6 +44,8 @@ type Survey struct {
 	// The host sets the remaining fields. VerdictEpoch is that of the lineage.Verdict, if there is one.
 	VerdictEpoch *uint32        `json:"verdict_epoch,omitempty"`
 	Starts       lineage.Starts `json:"starts,omitempty"`
+	// ErasedKeys is the result of host.Local.ListErasedKeys.
+	ErasedKeys []chain.ValidatorID `json:"erased_keys,omitempty"`
 }
 
 // Disk is the data directory of a stopped node.

@@ -12,18 +12,19 @@ import (
 	"rowena.example/snownet/internal/platform/credential"
 )
 
-// resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a node, or a host with or without
+// resolveDestroyed binds the arguments of --destroyed to data directories. An argument is a key, a node, or a host with or without
 // its port. It names a node's replaced instances if it has some and its current one is available, and otherwise also the
 // current one. It fails if that one runs, or is named by a host that has it.
 func (g *quorumGuard) resolveDestroyed(destroyed []string) error {
 	var instances []chain.InstanceID
+	g.declaredNames = slices.Clone(destroyed)
 	for _, text := range destroyed {
 		isListed := false
 		for _, node := range g.Nodes {
 			if hostName, _, _ := net.SplitHostPort(node.Host); text != node.Host && text != hostName && text != node.Name {
 				continue
 			}
-			isListed, instances = true, append(instances, g.listIntactInstances(node)...)
+			isListed, instances, g.declaredNames = true, append(instances, g.listIntactInstances(node)...), append(g.declaredNames, node.Name)
 			isRunning := node.Detail != nil || node.PID != 0 && !node.HostUnreachable
 			switch isAvailable := isRunning || node.Disk.IsAvailable(); {
 			case isAvailable && len(node.ReplacedInstances) > 0: // An interrupted recovery may have recorded them already.
@@ -71,6 +72,9 @@ type quorumGuard struct {
 	connector      credential.Connector
 	genesisHash    chain.Hash
 	destroyedNodes []string
+	// declaredNames has Options.Destroyed and the nodes that it names, and deletedNodes those that an earlier command has given up.
+	declaredNames []string
+	deletedNodes  inventory.NameSet
 	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.
 	unreadable map[string]string
 	// hasIntactFiles is true for those of them whose disks are only full, or have data under another label.
@@ -204,7 +208,7 @@ func (g quorumGuard) checkPlan(plan *Plan) error {
 		if err := g.checkRoster(members); err != nil {
 			return err
 		}
-		if !g.IsQuorum(len(laterMembers), len(members)) {
+		if !g.MayBeQuorum(len(laterMembers), len(members)) {
 			continue
 		}
 		for _, node := range g.Nodes {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"net"
 	"slices"
 	"time"
 
@@ -36,7 +34,7 @@ const undecidedBlockMargin = 8
 type Options struct {
 	// Force starts an epoch even if a quorum's disks are intact.
 	Force bool
-	// Destroyed names the hosts that do not answer and never run again, and nodes that are no survivors.
+	// Destroyed names the hosts that do not answer and never run again, nodes that are no survivors, and keys whose votes are lost.
 	Destroyed []string
 	// Keep, unless zero, is the last block of the branch to keep, or a recent ancestor that no other branch has.
 	Keep chain.Hash
@@ -275,11 +273,7 @@ func (r *recoverer) checkNoDiskIsUnread() error {
 		return nil
 	}
 	// Such a host may also hold an unlisted copy of a node.
-	silentHosts := slices.DeleteFunc(slices.Sorted(maps.Keys(r.guard.SilentHosts)), func(address string) bool {
-		hostName, _, _ := net.SplitHostPort(address)
-		return slices.Contains(r.options.Destroyed, address) || slices.Contains(r.options.Destroyed, hostName)
-	})
-	if len(silentHosts) > 0 {
+	if silentHosts := r.guard.listUndeclaredHosts(); len(silentHosts) > 0 {
 		return fmt.Errorf("%w, but host %s does not answer and is not named with --destroyed", ErrNoSurvivors, inventory.FormatNames(silentHosts))
 	} else if len(r.report.Unreadable) > 0 {
 		return ErrNoSurvivors
@@ -339,8 +333,9 @@ func (r *recoverer) waitUntilOldAnswersAreUnconfirmed(ctx context.Context) error
 // checkRunningNodes fails if the epoch of the Plan must not start.
 func (r *recoverer) checkRunningNodes(ctx context.Context) error {
 	if err := cmp.Or(r.checkNoSurveyWasInterrupted(), r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
-		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.checkSnapshotIsTrusted()); err != nil {
-		return fmt.Errorf("%w. No chain was changed, and 'snownet up' starts the other nodes again", err)
+		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.guard.checkNoCopyIsUnread(r.report.Plan, slices.Concat(r.listValidators(), r.drained)),
+		r.checkSnapshotIsTrusted()); err != nil {
+		return fmt.Errorf("%w\nNo chain was changed, and 'snownet up' starts the other nodes again", err)
 	}
 	return nil
 }
@@ -383,6 +378,11 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	if guard.Inventory, err = r.network.GetInventory(ctx); err != nil {
 		return err
 	}
+	current, err := r.network.ReadState()
+	if err != nil {
+		return err
+	}
+	guard.MayRunRelease1, guard.deletedNodes = r.genesis.IsFromRelease1, current.Registry.Deleted
 	for _, node := range guard.Nodes {
 		if !node.Unmanaged && !node.HostUnreachable && guard.SilentHosts[node.Host] == "" && !slices.Contains(r.answeredHosts, node.Host) {
 			r.answeredHosts = append(r.answeredHosts, node.Host)
@@ -393,11 +393,7 @@ func (r *recoverer) updateGuard(ctx context.Context) (err error) {
 	}
 	// A node may run although its agent is silent, or has been restarted with another directory.
 	inventory.ProbeNodes(ctx, r.network.GetConnector(), guard.Nodes, guard.genesisHash, func(node inventory.NodeStatus) bool { return node.IsPresent() && node.PID == 0 && node.Detail == nil })
-	unmanaged, err := r.network.ListUnmanagedNodes()
-	if err != nil {
-		return err
-	}
-	guard.addUnmanagedNodes(ctx, unmanaged, true)
+	guard.addUnmanagedNodes(ctx, current.UnmanagedNodes, true)
 	r.addKnownPeers(ctx, &guard)
 	err = guard.resolveDestroyed(r.options.Destroyed)
 	r.guard = guard

@@ -82,9 +82,11 @@ func reportFullDisk(task host.Task[diskRequest, Survey]) host.Task[diskRequest, 
 func surveyNode(disk *Disk, node stoppedNode, _ diskRequest) (Survey, error) {
 	survey, surveyErr := disk.TakeSurvey()
 	epochs, lineageErr := node.host.OpenLineage(node.name)
-	if err := errors.Join(surveyErr, lineageErr); err != nil {
+	erasedKeys, recordErr := node.host.ListErasedKeys(node.name)
+	if err := errors.Join(surveyErr, lineageErr, recordErr); err != nil {
 		return Survey{}, err
 	}
+	survey.ErasedKeys = erasedKeys
 	if verdict := node.disk.ReadVerdict(); verdict != nil && verdict.Epoch >= survey.Epoch {
 		survey.VerdictEpoch, survey.KnownEpoch = &verdict.Epoch, max(survey.KnownEpoch, verdict.Epoch)
 	}

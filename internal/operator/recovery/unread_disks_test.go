@@ -39,7 +39,7 @@ func TestNoStartFromTheGenesisBesideASilentHost(t *testing.T) {
 	require.NoError(t, r.checkNoDiskIsUnread())
 	plan.isFromGenesis = true
 	require.ErrorIs(t, r.checkNoDiskIsUnread(), ErrNoSurvivors)
-	r.options.Destroyed = []string{"far"}
+	require.NoError(t, r.guard.resolveDestroyed([]string{"far"}))
 	require.NoError(t, r.checkNoDiskIsUnread())
 }
 

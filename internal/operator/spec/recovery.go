@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/operator/inventory"
 )
 
 // RecoveryRecord is the part of the settings that recoveries write, before any disk gets a block of their epoch.
@@ -48,13 +47,4 @@ func (d *Directory) SetRecoveryMinReady(ctx context.Context, minReady float64) e
 		latest.RecoveryMinReady = minReady
 		return nil
 	})
-}
-
-// ListUnmanagedNodes returns the unmanaged members of the last roster that a command has read.
-func (d *Directory) ListUnmanagedNodes() ([]inventory.Node, error) {
-	current, err := d.ReadState()
-	if err != nil {
-		return nil, err
-	}
-	return current.UnmanagedNodes, nil
 }

@@ -15,6 +15,12 @@ func ScanHeaders(dataDirectory string, visit func(chain.Record)) error {
 	return newLog(dataDirectory, Options{Files: vfs.OS{}}).scanUnopened(chain.DecodeRecordHeader, visit)
 }
 
+// ReadIdentity returns the key of a node's log, or 0 if it has none.
+func ReadIdentity(dataDirectory string) (chain.ValidatorID, error) {
+	stored, err := newLog(dataDirectory, Options{Files: vfs.OS{}}).readIdentity()
+	return stored.id, err
+}
+
 func (l *Log) scanUnopened(decode func([]byte) (chain.Record, error), visit func(chain.Record)) error {
 	segments, err := l.findSegments()
 	if errors.Is(err, fs.ErrNotExist) {

@@ -116,6 +116,9 @@ var loggedBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snap
 // branchPattern matches a branch that a refusal of `recover` offers for --keep.
 var branchPattern = regexp.MustCompile(`(?m)^  ([0-9a-f]{64})  height [^(\n]*$`)
 
+// unreadDisksPattern matches the flag with which a refused recovery gives up the disks that it has not read.
+var unreadDisksPattern = regexp.MustCompile(`(?m)with:( --destroyed \S+)$`)
+
 // recoverChain runs `recover`, and adds a flag only if a refusal asks for it.
 func (r *run) recoverChain() {
 	const maxAttempts = 6
@@ -151,6 +154,9 @@ func (r *run) recoverChain() {
 			flags += " --trust-snapshot"
 		case asksFor("--force to start from the genesis"):
 			flags += " --force"
+		case unreadDisksPattern.Match(result.stderr):
+			r.counts["--destroyed"]++
+			flags += string(unreadDisksPattern.FindSubmatch(result.stderr)[1])
 		case asksFor("--destroyed"):
 			lost := filterNodes(r.getStatus().Nodes, func(node nodeStatus) bool { return !node.isReadable() || len(node.ReplacedInstances) > 0 })
 			if len(lost) > 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -313,8 +314,8 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	}
 	w.recordSurvivingHeight()
 	flags = append(flags, "--timeout=2m")
-	started := w.startCommand(operator, w.formatRecovery(flags...)...)
-	if started.wait() {
+	started, hasSucceeded := w.recoverWithoutUnreadDisks(operator, flags)
+	if hasSucceeded {
 		w.checkHistoryIsServed(started)
 		return
 	}
@@ -323,11 +324,42 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 		if index := slices.IndexFunc(branches, func(branch []string) bool { return w.abandonedHead != "" && branch[1] != w.abandonedHead }); index >= 0 {
 			newest = branches[index]
 		}
-		w.startCommand(operator, w.formatRecovery(append(flags, "--keep", newest[1])...)...).wait()
+		w.recoverWithoutUnreadDisks(operator, append(flags, "--keep", newest[1]))
 	} else if match := undecodableLabelPattern.FindStringSubmatch(started.getErrorText()); match != nil && w.isDamaged(match[1]) {
 		w.removeLabels(match[1]) // The restored directory of a node without a record cannot be adopted.
 	} else if round > 1 {
 		w.removeSupersededData(started.getErrorText())
+	}
+}
+
+// unreadDisksPattern matches the flag with which a refused recovery gives up the disks that it has not read.
+var unreadDisksPattern = regexp.MustCompile(`(?m)with: (--destroyed) (\S+)$`)
+
+// listUnreadDiskFlags returns nil unless finished was refused for unread disks.
+func listUnreadDiskFlags(finished *command) []string {
+	if match := unreadDisksPattern.FindStringSubmatch(finished.getErrorText()); match != nil {
+		return match[1:]
+	}
+	return nil
+}
+
+// recoverWithoutUnreadDisks repeats a recovery that is refused for unread disks, and gives those up.
+func (w *world) recoverWithoutUnreadDisks(operator *computer, flags []string) (_ *command, hasSucceeded bool) {
+	started := w.startCommand(operator, w.formatRecovery(flags...)...)
+	if hasSucceeded = started.wait(); hasSucceeded || listUnreadDiskFlags(started) == nil {
+		return started, hasSucceeded
+	}
+	started = w.startCommand(operator, w.formatRecovery(slices.Concat(flags, listUnreadDiskFlags(started))...)...)
+	return started, started.wait()
+}
+
+// operateRecovery is recoverWithoutUnreadDisks for commands that may be interrupted.
+func (w *world) operateRecovery(random *rand.Rand, operator *computer, flags ...string) {
+	var unreadFlags []string
+	planned := operation{arguments: w.formatRecovery(flags...), operator: operator, handleExit: func(finished *command) { unreadFlags = listUnreadDiskFlags(finished) }}
+	if !w.operate(random, planned) && unreadFlags != nil {
+		planned.arguments = append(planned.arguments, unreadFlags...)
+		w.operate(random, planned)
 	}
 }
 

@@ -71,7 +71,7 @@ func (w *world) loseQuorum(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		w.changeEpisode(func(e *episodeState) { e.hasRecovery = true })
 		w.recordSurvivingHeight()
-		w.operate(random, operation{arguments: w.formatRecovery(w.listDestroyedFlags()...)})
+		w.operateRecovery(random, nil, w.listDestroyedFlags()...)
 	}
 }
 
@@ -120,7 +120,7 @@ func (w *world) dropBlocks(random *rand.Rand) {
 	w.hasRivalBranch.Store(true)
 	w.changeEpisode(func(e *episodeState) { e.hasRecovery = true })
 	w.recordSurvivingHeight()
-	w.operate(random, operation{arguments: w.formatRecovery("--timeout=2m"), operator: operator})
+	w.operateRecovery(random, operator, "--timeout=2m")
 	w.sleep(drawFaultDuration(random))
 	reveal()
 	w.startCommand(operator, "fault", "start", hidden.name, "--timeout=5s").wait()
@@ -152,7 +152,7 @@ func (w *world) loseAllButLeaver(random *rand.Rand) {
 		w.hasRivalBranch.Store(true)
 		defer w.hideDisk(random, leaver, others...)()
 	}
-	w.operate(random, operation{arguments: w.formatRecovery("--force", "--timeout=1m")})
+	w.operateRecovery(random, nil, "--force", "--timeout=1m")
 }
 
 // deleteHiddenDisk tries to drain or delete a node whose disk is unavailable.
