@@ -205,7 +205,7 @@ func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []stri
 		return err
 	}
 	isChanged := usesAPITLS != nil && *usesAPITLS != own.UsesAPITLS()
-	if !isChanged && !own.IsLegacy() && (!own.IsOwner() || own.GetVersion() == 1) {
+	if !isChanged && !own.IsLegacy() && (!own.IsOwner() || own.GetVersion() == 1 && !own.IsRotating()) {
 		return nil
 	}
 	return reconcileHosts(ctx, network, extraAddresses, usesAPITLS, isChanged)

@@ -61,6 +61,12 @@ func runSession(ctx context.Context, network *apply.Executor, extraAddresses []s
 		} else if !owner.IsOwner() && !owner.IsLegacy() {
 			return errNotOwner
 		}
+		if current, err := network.ReadState(); err == nil && len(current.Hosts) > 0 {
+			// This lists the hosts that other operators have added.
+			if _, err := network.QueryNodes(ctx, nil, observe.ProcessLimits); err != nil {
+				return err
+			}
+		}
 		current, err := network.ReadState()
 		s := &session{network: network, owner: owner, hasNetwork: err == nil}
 		if errors.Is(err, spec.ErrNoNetwork) {
@@ -130,8 +136,12 @@ func (s *session) collectStatuses(ctx context.Context) ([]inventory.NodeStatus, 
 	if !s.hasNetwork {
 		return nil, nil
 	}
-	statuses, err := s.network.CollectStatuses(ctx, nil, observe.DecisionLimits)
-	return collections.Filter(statuses, inventory.NodeStatus.IsPresent), errors.Join(err, context.Cause(ctx))
+	whole, err := s.network.QueryWholeNetwork(ctx, observe.DecisionLimits)
+	return whole.Filter(func(status inventory.NodeStatus) bool {
+		// In a stopped network, the owner of a validator that was started by hand gives it the credential before its next start.
+		isStoppedByHand := whole.IsMember == nil && status.Unmanaged && status.Detail == nil && !inventory.IsLauncherName(status.Name)
+		return status.IsPresent() && !isStoppedByHand
+	}), errors.Join(err, context.Cause(ctx))
 }
 
 // waitForNodes returns once every node that can get the owner's policy has reported it, or after confirmationTimeout.

@@ -94,9 +94,10 @@ type Server struct {
 	// that a viewer may run too. Set both before calling Serve.
 	Tasks, ViewerTasks []host.AnyTask
 
-	local  *host.Local
-	hostID string
-	logger *slog.Logger
+	local      *host.Local
+	hostID     string
+	executable string
+	logger     *slog.Logger
 	// updateMutex serializes updateCredential.
 	updateMutex sync.Mutex
 }
@@ -133,7 +134,7 @@ func NewServer(options host.Options, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	hostID, _ := local.ReadID() // Describe reports a damaged file, and the validators still need their agent.
-	return &Server{local: local, hostID: hostID, logger: logger}, nil
+	return &Server{local: local, hostID: hostID, executable: executable, logger: logger}, nil
 }
 
 // Serve answers calls and supervises the host's validators until ctx ends. They keep running afterwards.
@@ -176,10 +177,7 @@ func (s *Server) listRoutes() routeTable {
 	handleCall(routes, callGetStatus, readers, s.local.GetStatus)
 	handleCall(routes, callReadLogs, readers, s.local.ReadLogs)
 	handleCall(routes, callUninstall, operators, func(ctx context.Context, request uninstallRequest) (struct{}, error) {
-		if request.Conditions != nil {
-			return struct{}{}, s.local.UninstallDrained(ctx, *request.Conditions)
-		}
-		return struct{}{}, s.local.Uninstall(ctx)
+		return struct{}{}, s.uninstall(ctx, request)
 	})
 	handleCall(routes, callReadCredential, owners, s.readCredential)
 	handleCall(routes, callUpdateCredential, owners, s.updateCredential)
@@ -198,6 +196,21 @@ func (s *Server) listRoutes() routeTable {
 		return s.local.WriteFile(request.Context(), file, request.Body)
 	})}
 	return routes
+}
+
+// uninstall leaves the host as NewServer does one without nodes. The deleted network's default release may be obsolete.
+func (s *Server) uninstall(ctx context.Context, request uninstallRequest) (err error) {
+	if request.Conditions != nil {
+		err = s.local.UninstallDrained(ctx, *request.Conditions)
+	} else {
+		err = s.local.Uninstall(ctx)
+	}
+	if err == nil {
+		if err := s.local.AddRelease(host.DefaultRelease, s.executable); err != nil {
+			s.logger.Warn("renew the default release", "error", err)
+		}
+	}
+	return err
 }
 
 // ListPatterns returns the http.ServeMux pattern of every call.

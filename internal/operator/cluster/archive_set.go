@@ -212,17 +212,9 @@ func Discard(ctx context.Context, network *apply.Executor, heights inventory.Hei
 		} else if err != nil && !errors.Is(err, inventory.ErrMayBeHeld) {
 			return nil, err
 		}
-		if missing := heights.Intersect(current.ListMissingHeights()); !force {
-			if stored, err := network.ReadState(); err != nil {
+		if !force {
+			if err := checkNoDiskHolds(ctx, network, current, heights); err != nil {
 				return nil, err
-			} else if err := plan.CheckStoresAreObserved(current, stored.Settings.HistoryStores); err != nil && len(missing) > 0 {
-				return nil, fmt.Errorf("%w. Run 'snownet up', or pass --force", err)
-			}
-			if err := checkNoDrainedNodeHolds(ctx, network, current, missing); err != nil {
-				return nil, fmt.Errorf("%w. Run 'snownet up', which copies them to an archive node, or pass --force", err)
-			}
-			if err := checkNoLogHolds(ctx, network, current, missing); err != nil {
-				return nil, fmt.Errorf("%w. See 'Lost blocks' in docs/archives.md, or pass --force", err)
 			}
 		}
 		return collections.Map(heights.Subtract(current.GetArchiveSet().Discarded), func(kept client.HeightRange) client.ArchiveChange {

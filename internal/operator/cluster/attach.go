@@ -129,7 +129,12 @@ func collectState(ctx context.Context, network *apply.Executor, addresses []stri
 	}
 
 	current := existing.Clone()
-	current.Version, current.GenesisHash, current.Hosts = spec.StateVersion, group.GenesisHash, nil
+	current.GenesisHash, current.Hosts = group.GenesisHash, nil
+	if existing.Version != spec.StateVersion && awaitsUpgrade(descriptions, reports) {
+		current.Version = 1
+	} else if err := current.Migrate(); err != nil {
+		return nil, err
+	}
 	current.Registry = inventory.Registry{}
 	current.Releases = nil // Another operator may have given a name to another binary.
 	current.Nodes = collections.Filter(existing.Nodes, func(entry spec.NodeEntry) bool { return failures[entry.Host] != nil })
@@ -181,6 +186,20 @@ func collectState(ctx context.Context, network *apply.Executor, addresses []stri
 		current.Settings.NextNodeIndex += skippedNameCount
 	}
 	return current, nil
+}
+
+// awaitsUpgrade reports whether the hosts hold nodes of an earlier release, and no migrated one.
+func awaitsUpgrade(descriptions map[string]host.Description, reports map[string][]host.NodeStatus) (hasUnmigrated bool) {
+	for address, hostReports := range reports {
+		for _, report := range hostReports {
+			if slices.Contains(descriptions[address].UnmigratedNodes, report.Name) {
+				hasUnmigrated = true
+			} else if report.Release != "" { // Otherwise its record is unreadable.
+				return false
+			}
+		}
+	}
+	return hasUnmigrated
 }
 
 // chooseGenesis returns the hash of the network that the account seed belongs to, or else that of the first

@@ -120,7 +120,7 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	}}
 	current.Settings.ClientAccounts = options.ClientAccounts
 	if options.Origin != nil {
-		options.Origin.AdoptSettings(&current.Settings)
+		options.Origin.AdoptSettings(current)
 	}
 	current.AppendHosts(options.HostAddresses)
 	for index := range options.GetSiteCount() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -15,11 +14,8 @@ import (
 // checkNoLogHolds fails with inventory.ErrMayBeHeld if the log of a managed node has a block within missing, or cannot be
 // read. No node reports such a block, and a discard would allow its deletion.
 func checkNoLogHolds(ctx context.Context, network *apply.Executor, current inventory.Inventory, missing inventory.Heights) error {
-	if len(missing) == 0 {
-		return nil
-	}
 	for _, status := range current.Nodes {
-		if status.Unmanaged || status.DataLost || status.Health == client.HealthDiverged || !status.IsPresent() && !plan.IsDrainedWithData(status) {
+		if status.Unmanaged || status.DataLost || !status.IsPresent() && !plan.IsDrainedWithData(status) {
 			continue
 		}
 		if logged, err := listLoggedHeights(ctx, network, status.Node); err != nil {

@@ -33,7 +33,7 @@ func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.Sta
 
 // listLocations is surveyHosts for the result of observe.DescribeHosts. It adds to failures.
 func listLocations(current *spec.State, descriptions map[string]host.Description, failures map[string]error, release string) []location {
-	_, releaseFailures := host.CheckRelease(descriptions, release)
+	common, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {
 		description, answered := descriptions[address]
 		switch bindingErr := current.Releases.CheckHost(description, release); {
@@ -45,6 +45,8 @@ func listLocations(current *spec.State, descriptions map[string]host.Description
 			failures[address] = bindingErr
 		case releaseFailures[address] != nil:
 			failures[address] = releaseFailures[address]
+		case common.CheckSupported() != nil:
+			failures[address] = common.CheckSupported()
 		}
 		return failures[address] == nil
 	}

@@ -135,6 +135,9 @@ func (l *Local) applyToNode(ctx context.Context, current *record, request Action
 		current.Archive = true
 		return current.publishControl()
 	case Drain:
+		if err := l.changeRelease(current, cmp.Or(request.Release, current.Release)); err != nil {
+			return err
+		}
 		current.Draining = true
 		if err := current.publishControl(); err != nil {
 			return err

@@ -25,6 +25,7 @@ func TestNoEpochStartsBesideADestroyedQuorumWithoutEpochRecords(t *testing.T) {
 	require.NoError(t, err)
 	guard, plan := buildSituation("iiwwww")
 	plan.Survivors, guard.destroyedNodes = []string{"n0", "n1"}, []string{"n2", "n3", "n4", "n5"}
+	guard.declaredNames = inventory.ListNames(guard.Nodes) // The test reads no disk.
 	r := recoverer{network: network, guard: guard, report: &Report{Plan: plan}, disks: hostDisks{hosts: map[string]host.Host{}}}
 	for _, name := range guard.destroyedNodes {
 		r.disks.hosts[name] = readOnlyTaskHost{}

@@ -71,7 +71,7 @@ func TestWrongSnapshotIsComputedAgainWithABlockOfAnotherDisk(t *testing.T) {
 func TestNoEpochStartsOnAnUnprovableSnapshotWithoutConsent(t *testing.T) {
 	_, recovery := planAfterWrongSnapshot(t, 6, 15)
 	recovery.guard.Theta = chain.DefaultParameters().Theta
-	recovery.guard.destroyedNodes = []string{"n0", "n1", "n2", "n3", "n4", "n5", "n6"}
+	require.NoError(t, recovery.guard.resolveDestroyed([]string{"n0", "n1", "n2", "n3", "n4", "n5", "n6"}))
 	recovery.options.Confirm = func(context.Context, *Report) error { return context.Canceled }
 	require.ErrorContains(t, recovery.confirmEpoch(t.Context()), "snapshot at height 20")
 	recovery.options.TrustSnapshot = true

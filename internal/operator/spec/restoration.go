@@ -62,12 +62,13 @@ var errDirectoryHoldsNetwork = errors.New("--dir already holds a network: pass a
 
 var errChainNotInstalled = errors.New("the nodes lack their chain, because 'snownet restore' has not finished: run it again, or run 'snownet down --delete'")
 
-// AdoptSettings gives a new network's settings what origin fixes.
-func (o *Origin) AdoptSettings(target *Settings) {
-	target.ClientAccounts = o.ClientAccounts
+// AdoptSettings gives a new network's state what origin fixes. After a rollback, other directories still list the earlier nodes.
+func (o *Origin) AdoptSettings(target *State) {
+	target.Settings.ClientAccounts = o.ClientAccounts
+	target.DeleteNodes(o.UsedNames)
 	for _, name := range o.UsedNames {
 		if index, isLauncherName := inventory.ParseLauncherName(name); isLauncherName {
-			target.NextNodeIndex = max(target.NextNodeIndex, index+1)
+			target.Settings.NextNodeIndex = max(target.Settings.NextNodeIndex, index+1)
 		}
 	}
 }

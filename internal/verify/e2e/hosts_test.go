@@ -23,8 +23,10 @@ type testAgent struct {
 }
 
 // start runs the agent until stop or the end of the test. It outlives an interrupt, since stopNetwork needs it.
-func (a *testAgent) start(n *testNetwork, flags ...string) {
-	a.command = startCommand(context.Background(), n.t, append([]string{"agent", "--json", "--listen", a.address, "--dir", a.directory}, flags...)...)
+func (a *testAgent) start(n *testNetwork, flags ...string) { a.startProgram(n, binaryPath, flags...) }
+
+func (a *testAgent) startProgram(n *testNetwork, programPath string, flags ...string) {
+	a.command = startProgram(context.Background(), n.t, programPath, append([]string{"agent", "--json", "--listen", a.address, "--dir", a.directory}, flags...)...)
 	var listening struct{ Address string }
 	n.waitUntil(func() error { return json.Unmarshal([]byte(a.stdout.String()), &listening) })
 	a.address = listening.Address
@@ -34,14 +36,19 @@ func (a *testAgent) stop() { a.sendSignal(syscall.SIGKILL).waitForExit() }
 
 // startAgents starts an agent for each site, and returns the path of their hosts file.
 func (n *testNetwork) startAgents(sites ...string) (hostsPath string, agents []*testAgent) {
-	n.runCommand("init")
+	return n.startAgentsOf(binaryPath, sites...)
+}
+
+// startAgentsOf is startAgents for the binary at programPath.
+func (n *testNetwork) startAgentsOf(programPath string, sites ...string) (hostsPath string, agents []*testAgent) {
+	startProgram(n.ctx, n.t, programPath, "init", "--dir", n.directory).expectExit(0)
 	credential, err := os.ReadFile(filepath.Join(n.directory, "credential.pem"))
 	require.NoError(n.t, err)
 	var addresses []string
 	for _, site := range sites {
 		agent := &testAgent{directory: n.t.TempDir(), address: "127.0.0.1:0"}
 		require.NoError(n.t, os.WriteFile(filepath.Join(agent.directory, "credential.pem"), credential, 0o600))
-		agent.start(n, "--site", site)
+		agent.startProgram(n, programPath, "--site", site)
 		agents, addresses = append(agents, agent), append(addresses, agent.address)
 	}
 	n.t.Cleanup(func() { // It runs before the agents are killed.
