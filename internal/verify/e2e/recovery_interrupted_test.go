@@ -19,8 +19,8 @@ import (
 func TestInterruptedRecoverLeavesNoEpochBesideConfirmedAnswers(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	hostsPath, agents := n.startAgents("east", "west", "north")
-	n.runCommand("up --hosts %s --nodes 3 --accounts %d %s", hostsPath, accountCount, shortSchedule)
+	hostsPath, agents := n.startAgents("east", "west", "north", "south")
+	n.runCommand("up --hosts %s --nodes 4 --accounts %d %s", hostsPath, accountCount, shortSchedule)
 	before := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("fault wipe n1")
 	unreached := n.findNode("n2")
