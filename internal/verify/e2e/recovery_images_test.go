@@ -74,7 +74,7 @@ func TestRecoverResumesANetworkWhoseQuorumWasRestoredFromImages(t *testing.T) {
 	accepted := n.submitUntilFinal("n2", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("down")
 	restoreImages()
-	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
+	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes %s", n.expectRefusalForUnreadKeys())).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
 }
 

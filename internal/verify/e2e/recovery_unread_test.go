@@ -10,6 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// expectRefusalForUnreadKeys runs a recovery, and returns the flag with which its refusal gives up those keys.
+func (n *testNetwork) expectRefusalForUnreadKeys() (flag string) {
+	refusal := n.startCommand("recover --yes").expectExit(1, "only on disks that were not read")
+	return regexp.MustCompile(`--destroyed [0-9a-f,]+`).FindString(refusal.stderr.String())
+}
+
 // Old copies are mounted in place of a quorum's data directories, with the same labels.
 func TestRecoverTakesNoKeyOnAnUnreadDiskForLost(t *testing.T) {
 	for name, isGivenUp := range map[string]bool{"put back": false, "given up": true} {
@@ -33,10 +39,9 @@ func TestRecoverTakesNoKeyOnAnUnreadDiskForLost(t *testing.T) {
 			n.runCommand("down")
 			swapDisks()
 
-			refusal := n.startCommand("recover --yes").expectExit(1, "only on disks that were not read")
+			flag := n.expectRefusalForUnreadKeys()
 			clear(n.clients)
 			if isGivenUp {
-				flag := regexp.MustCompile(`--destroyed [0-9a-f,]+`).FindString(refusal.stderr.String())
 				report := decodeOutput[struct{ Survivors []string }](n.runCommand("recover --yes %s", flag))
 				require.Equal(t, []string{"n0", "n1", "n2", "n3"}, report.Survivors)
 				return
