@@ -8,12 +8,21 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
 )
 
 // expectRefusalForUnreadKeys runs a recovery, and returns the flag with which its refusal gives up those keys.
 func (n *testNetwork) expectRefusalForUnreadKeys() (flag string) {
 	refusal := n.startCommand("recover --yes").expectExit(1, "only on disks that were not read")
 	return regexp.MustCompile(`--destroyed [0-9a-f,]+`).FindString(refusal.stderr.String())
+}
+
+// payWithoutFirstNode kills n0, and returns the result of a later transfer.
+func (n *testNetwork) payWithoutFirstNode() client.Result {
+	transfer := n.openWallet().signTransfer(1, 2, 10, 0)
+	n.runCommand("fault kill n0")
+	return n.submitUntilFinal("n1", transfer)[0]
 }
 
 // Old copies are mounted in place of a quorum's data directories, with the same labels.
@@ -34,8 +43,7 @@ func TestRecoverTakesNoKeyOnAnUnreadDiskForLost(t *testing.T) {
 				require.NoError(t, os.CopyFS(filepath.Join(otherDisks, name), os.DirFS(getDataPath(name))))
 			}
 			n.runCommand("up")
-			n.runCommand("fault kill n0")
-			accepted := n.submitUntilFinal("n1", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+			accepted := n.payWithoutFirstNode()
 			n.runCommand("down")
 			swapDisks()
 
@@ -57,10 +65,9 @@ func TestRecoverTakesNoSilentHostForLost(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	hostsPath, agents := n.startAgents("site0", "site0", "site0", "site0")
-	n.runCommand("up --hosts %s --nodes 4 --accounts 100 %s", hostsPath, shortSchedule)
+	n.runCommand("up --hosts %s --nodes 4 --accounts %d %s", hostsPath, accountCount, shortSchedule)
 	n.waitForBlocks("n0", 1)
-	n.runCommand("fault kill n0")
-	accepted := n.submitUntilFinal("n1", n.openWallet().signTransfer(1, 2, 10, 0))[0]
+	accepted := n.payWithoutFirstNode()
 	n.runCommand("fault wipe n1 n2")
 	n.cutPower(agents[3])
 
@@ -68,4 +75,5 @@ func TestRecoverTakesNoSilentHostForLost(t *testing.T) {
 	agents[3].start(n, "--site", "site0")
 	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes")).StartsEpoch)
 	require.Equal(t, accepted.Height, n.waitForResult("n0", accepted.ID).Height)
+	n.runCommand("down --delete") // The restarted agent ends before the network's cleanup.
 }

@@ -58,6 +58,7 @@ func TestNoUpgradeOrRecoveryBeginsBesideAQuorumOfRelease1(t *testing.T) {
 	n.startCommand("recover --yes --release next").expectExit(1, "3 of 5 validators could not be stopped")
 	require.True(t, decodeOutput[recoveryReport](n.runCommand("recover --yes --release next --destroyed n2 n3 n4")).StartsEpoch)
 	n.runCommand("host remove --force %s %s %s", agents[2].address, agents[3].address, agents[4].address)
+	n.runCommand("down --delete") // The restarted agents end before the network's cleanup.
 }
 
 func TestUpgradeOnHostsSurvivesARefusalAndLateHostsAndRollsBack(t *testing.T) {
@@ -87,4 +88,5 @@ func TestUpgradeOnHostsSurvivesARefusalAndLateHostsAndRollsBack(t *testing.T) {
 	n.runCommand("down --delete")
 	restored := decodeOutput[struct{ Height uint64 }](n.runCommand("restore %s --hosts %s --nodes 4", location, hostsPath))
 	require.GreaterOrEqual(t, restored.Height, accepted.Height)
+	n.runCommand("down --delete")
 }
