@@ -80,3 +80,8 @@ on the chain of 150,592 blocks that was tested. That chain had all its span hash
 4. It records the completion in `log/identity`. No command opens the store before that.
 
 The nodes then decide the open heights under their old rules, and an ordinary block switches the chain's format.
+
+## Release 4
+
+Release 4 has today's peer protocol, so it needs no migration. `release4_test.go` builds it from its stored source, and lets it write a network with TLS, a history store, a backup, opened
+accounts and a killed replay. This build must open all of it, and agree with that release in a half-upgraded network. Both tests failed on [a change of execution](bugs/bug-receiver-key-invalidates-release-4.md) that no other test had noticed.

@@ -1,0 +1,139 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/access"
+)
+
+// Release 4 has this build's peer protocol and formats, so these tests let it write its data itself.
+
+// release4Network is a network whose nodes have all run release 4.
+type release4Network struct {
+	*testNetwork
+	programPath string
+}
+
+func newRelease4Network(t *testing.T) release4Network {
+	t.Parallel()
+	programPath := buildStoredRelease(t, 4)
+	return release4Network{newNetwork(t), programPath}
+}
+
+func (n release4Network) runRelease4(format string, values ...any) *command {
+	n.t.Helper()
+	return n.runWithProgram(n.programPath, fmt.Sprintf(format, values...))
+}
+
+// useClientCredential lets the test call an API with TLS, with the files that release 4 issues.
+func (n release4Network) useClientCredential() {
+	directory := filepath.Join(n.t.TempDir(), "shop")
+	n.runRelease4("credential issue --role client --name shop --output %s", directory)
+	token, tokenErr := os.ReadFile(filepath.Join(directory, access.TokenFileName))
+	caPEM, caErr := os.ReadFile(filepath.Join(directory, access.CAFileName))
+	httpClient, err := client.NewHTTPClient(string(token), caPEM)
+	require.NoError(n.t, errors.Join(tokenErr, caErr, err))
+	n.httpClient = httpClient
+}
+
+// listAccountTransactions returns two openings with one key, and a payment to the index of the first account. They use nonces of account 0 from firstNonce on.
+func (n release4Network) listAccountTransactions(firstNonce uint64) []client.Transfer {
+	owner := n.openWallet()
+	key, index := client.GetPublicKey(owner.keys[1]), uint32(accountCount)
+	return []client.Transfer{
+		owner.Sign(owner.keys[0], client.NewOpening(0, key, 5, firstNonce)), owner.Sign(owner.keys[0], client.NewOpening(0, key, 6, firstNonce+1)),
+		owner.signTransfer(0, index, 7, firstNonce+2),
+	}
+}
+
+// expectAccepted submits transfers one after another, and returns their heights.
+func (n *testNetwork) expectAccepted(name string, transfers []client.Transfer) (heights []uint64) {
+	n.t.Helper()
+	for _, transfer := range transfers {
+		result := n.submitUntilFinal(name, transfer)[0]
+		require.Equal(n.t, client.StatusAccepted, result.Status, "%+v", result)
+		heights = append(heights, result.Height)
+	}
+	return heights
+}
+
+func (n *testNetwork) getBalance(index uint32) uint64 {
+	n.t.Helper()
+	return decodeOutput[client.Account](n.runCommand("balance %d", index)).Balance
+}
+
+func TestEverythingThatRelease4StoredOpensWhole(t *testing.T) {
+	const rowCount, sender, receiver = 400, 2, 3
+	n := newRelease4Network(t)
+	root := filepath.Dir(n.directory)
+	storeDirectory, backupDirectory := filepath.Join(root, "store"), filepath.Join(root, "backup")
+	tracePath, manifestPath := filepath.Join(root, "trace.csv"), filepath.Join(root, "trace.manifest")
+	n.runRelease4("generate --nodes 4 --client-accounts 0-1 --history-store file://%s --durable-store %s", storeDirectory, prunedChainFlags)
+	n.runRelease4("up --api-tls")
+	n.useClientCredential()
+	tieredHeight := n.waitForTieredHistory("n0").AcceptedHeight
+	statement, transactions := n.scanStatement("n0", 7, tieredHeight), n.listAccountTransactions(0)
+	heights := n.expectAccepted("n1", transactions)
+	n.runRelease4("backup %s", backupDirectory)
+
+	initialBalance := n.getBalance(receiver)
+	require.NoError(t, os.WriteFile(tracePath, []byte("from,to,amount\n"+strings.Repeat(fmt.Sprintf("%d,%d,1\n", sender, receiver), rowCount)), 0o600))
+	replay := startProgram(n.ctx, t, n.programPath, "replay", tracePath, "--rate", "2", "--manifest", manifestPath, "--dir", n.directory)
+	n.waitUntil(func() error {
+		if n.getBalance(receiver) < initialBalance+3 {
+			return errors.New("the replay has not paid three rows")
+		}
+		return nil
+	})
+	n.runRelease4("fault kill --all")
+	replay.sendSignal(syscall.SIGKILL).waitForExit()
+
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	n.waitForStatus(storedNodeNames, "vote and verify all", func(status client.Status) bool {
+		return status.Voting && status.Release == "next" && status.Verify == "all"
+	})
+	n.runCommand("replay --resume %s --rate 500 --drain-timeout 2m --results %s", manifestPath, n.getResultsPath())
+	require.Equal(t, initialBalance+rowCount, n.getBalance(receiver))
+	require.Equal(t, heights, n.expectAccepted("n2", transactions))
+	n.waitForTieredHistory("n0")
+	require.Equal(t, statement, n.scanStatement("n3", 7, tieredHeight))
+	n.expectStoredNetworkWhole(n.readResults()[1:])
+	checkAudit(n.startCommand("audit --replay-all --results %s", n.getResultsPath()), "P1 P2")
+
+	restored := newNetwork(t)
+	restored.runCommand("restore %s --nodes 1", backupDirectory)
+	restored.httpClient, _ = restored.issueClient("reader")
+	name := restored.listNodes()[0].Name
+	require.Equal(t, statement, restored.scanStatement(name, 7, tieredHeight))
+	require.Equal(t, heights, restored.expectAccepted(name, transactions))
+	n.runCommand("backup %s", backupDirectory)
+}
+
+func TestRelease4AgreesWithThisBuildDuringAnUpgradeAndARollback(t *testing.T) {
+	n := newRelease4Network(t)
+	n.runRelease4("release add previous %s", n.programPath)
+	n.runRelease4("up --nodes 4 --accounts %d --client-accounts 0-1 --release previous %s", accountCount, shortSchedule)
+	load, validatorIDs := n.startLoad(), n.listValidatorIDs()
+	n.runCommand("release add next %s", binaryPath)
+	// Neither half is a quorum, so each block needs both releases.
+	n.runCommand("restart n0 n1 --to-release next")
+	n.expectAccepted("n0", n.listAccountTransactions(0))
+	n.expectAccepted("n3", n.listAccountTransactions(3))
+	for _, releaseName := range []string{"next", "previous"} {
+		n.runCommand("restart --all --to-release %s", releaseName)
+		n.waitForRelease(releaseName)
+	}
+	load.finishLoad()
+	n.auditResults()
+	require.Equal(t, validatorIDs, n.listValidatorIDs())
+}
