@@ -36,8 +36,10 @@ type scene struct {
 	opening, deposit client.Result
 }
 
-func newScene(t *testing.T) *scene {
-	s := &scene{Network: apitest.StartForTest(t, 1), t: t}
+func newScene(t *testing.T) *scene { return newSceneOn(t, apitest.StartForTest(t, 1)) }
+
+func newSceneOn(t *testing.T, network *apitest.Network) *scene {
+	s := &scene{Network: network, t: t}
 	signer, err := client.NewSigner(s.Genesis.Hash.String())
 	require.NoError(t, err)
 	s.signer, s.key = signer, client.GetPublicKey(s.GetKey(openedAccount))

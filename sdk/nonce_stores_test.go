@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/api/apitest"
 )
 
 const (
@@ -167,19 +168,27 @@ func TestStoreThatIsDeletedWhileOpenAssignsNoNonce(t *testing.T) {
 	})
 }
 
-// Release 4 neither stored nor signed the key of an opened receiver.
+// A restore preceded the opening, so the upgrade changes the form of a payout to it. Release 4 has stored two payouts without
+// their receiver's key, and has paid the first.
 func TestPayoutOfRelease4ToAnOpenedAccountIsPaidOnce(t *testing.T) {
 	runWithStoreFiles(t, func(t *testing.T, call driver, files *storeFiles) {
-		s := newScene(t)
+		s := newSceneOn(t, apitest.StartForTest(t, 1).StartFork(t, 0, 7))
+		paid := client.Payment{From: 1, To: openedAccount, Amount: 10, Nonce: firstNonce, Reference: 1}
+		s.Nodes[0].SetRelease4Peer(true)
+		payInBlock(t, s.Network, s.signer.Sign(s.GetKey(1), paid))
 		s.AcceptBlocksEvery(20 * time.Millisecond)
 		store := strings.ReplaceAll(formatRelease4Store(s.Genesis.Hash.String()+":1", "", 2), `"receiver":2`, fmt.Sprint(`"receiver":`, openedAccount))
 		sent := request{Call: "pay", Path: files.writeStore([]byte(store)), Account: openedAccount, Key: s.key.String(), Seed: hex.EncodeToString(s.GetKey(1).Seed())}
 		call.connect(client.Position{}, callTimeout, s.Nodes[0].URL)
-		for _, reference := range []uint64{1, 2, 1, 2} {
-			sent.Reference, sent.Amount = reference, 10*reference
-			received := call(sent)
-			require.Equal(t, client.StatusAccepted, received.Status, "%+v", received)
+		for round, hasRelease4Peer := range []bool{true, false, true} {
+			s.Nodes[0].SetRelease4Peer(hasRelease4Peer)
+			for reference := uint64(1); reference <= uint64(round)+2; reference++ {
+				sent.Reference, sent.Amount = reference, 10*reference
+				received := call(sent)
+				require.Equal(t, client.StatusAccepted, received.Status, "%+v", received)
+				require.Equal(t, reference == 1, received.ID == s.signer.FormatID(paid))
+			}
 		}
-		require.Equal(t, reply{Balance: 2*depositAmount + 30}, call(request{Call: "account", Account: openedAccount}))
+		require.Equal(t, reply{Balance: 2*depositAmount + 100}, call(request{Call: "account", Account: openedAccount}))
 	})
 }

@@ -129,15 +129,21 @@ class Client:
     def get_account(self, account: int) -> Account:
         return self._read_answer(f"/v1/accounts/{account:d}", {}, lambda document: parse_account(_check_field(document, "index", account)))
 
-    def find_account(self, opening_key: str) -> int | None:
-        """Returns the index of the account that was opened with `opening_key`, even if it has another key now."""
-        if not opening_key:
-            raise ValueError("opening_key is empty; expected 64 hexadecimal digits")
+    def find_accounts(self, public_key: str) -> list[int]:
+        """Returns the accounts that an opening or a replacement has given `public_key`, even if they have another key now."""
+        if not public_key:
+            raise ValueError("public_key is empty; expected 64 hexadecimal digits")
 
-        def parse_index(document: Document) -> int | None:
-            return next((_check_field(change, "public_key", opening_key.lower())["to"] for change in document["changes"]), None)
+        def parse_changes(document: Document) -> tuple[list[int], int | None]:
+            page = [_check_field(change, "public_key", public_key.lower())["to"] for change in document["changes"]]
+            return page, document["next"] if document["has_more"] else None
 
-        return self._read_answer("/v1/account-changes", {"kind": "open_account", "public_key": opening_key}, parse_index)
+        accounts: list[int] = []
+        next_index: int | None = 0
+        while next_index is not None:
+            page, next_index = self._read_answer("/v1/account-changes", {"public_key": public_key, "from": str(next_index)}, parse_changes)
+            accounts += page
+        return accounts
 
     def get_statement(self, account: int, *, after: str | None = None, limit: int = 100) -> StatementPage:
         """Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `has_more`."""

@@ -28,7 +28,7 @@ class Payout:
     receiver: int
     amount: int
     receiver_key: str | None = None
-    """The key with which `receiver` was opened, in lower case. Only an opened account has one, since a recovery can give its index to another owner."""
+    """The key with which `receiver` was opened. An opened account needs it, since a recovery can give its index to another owner."""
 
 
 class NonceStore(Protocol):

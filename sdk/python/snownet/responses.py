@@ -20,8 +20,10 @@ class Account:
     next_nonce: int
     public_key: str
     accepted_height: int
-    opening_key: str | None
+    opening_key: str | None = None
     """The key with which the account was opened, unless it is in the genesis."""
+    needs_opening_key: bool = False
+    """Whether a transfer to the account must name `opening_key`, because a recovery or a restore preceded its opening."""
 
 
 @dataclass(frozen=True)
@@ -69,7 +71,8 @@ def parse_network(document: Document) -> Network:
 
 
 def parse_account(document: Document) -> Account:
-    return Account(int(document["balance"]), int(document["next_nonce"]), document["public_key"], document["accepted_height"], document.get("opening_key"))
+    opening = document.get("opening_key"), document.get("needs_opening_key", False)
+    return Account(int(document["balance"]), int(document["next_nonce"]), document["public_key"], document["accepted_height"], *opening)
 
 
 def parse_result(document: Document) -> Result:

@@ -88,9 +88,9 @@ class NetworkTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "as receiver_key"):
             payer.pay_once(Payout(1, 10, 5))
         with self.assertRaisesRegex(ValueError, "was not opened with"):
-            payer.pay_once(Payout(1, 10, 5, second.public_key))
-        for _ in range(2):
-            self.assertEqual(payer.pay_once(Payout(1, 10, 5, first.public_key)).status, "accepted")
+            payer.pay_once(Payout(1, 10, 5, funder.public_key))
+        for signer in (first, second):
+            self.assertEqual(payer.pay_once(Payout(1, 10, 5, signer.public_key)).status, "accepted")
         self.assertEqual(self.client.get_account(10).balance, 35)
 
     def test_wrong_token_is_refused(self):
@@ -141,10 +141,10 @@ class RestoreTest(unittest.TestCase):
             client.submit_transaction(signer.sign_transfer(sender=1, receiver=payout.receiver, amount=5, nonce=0, receiver_key=first_key))
         self.assertEqual(client.get_account(payout.receiver).balance, 0)
 
-        self.assertIsNone(client.find_account(first_key))
+        self.assertEqual(client.find_accounts(first_key), [])
         self.run_command("account", "set-key", "3", "--public-key", first_key)
         index = self.run_command("account", "open", "--from", "2", "--public-key", first_key)["account"]
-        self.assertEqual(client.find_account(first_key), index)
+        self.assertEqual(client.find_accounts(first_key), [3, index])
         for _ in range(2):
             self.assertEqual(payer.pay_once(Payout(1, index, 5, first_key)).status, "accepted")
         with self.assertRaisesRegex(ValueError, "already belongs"):

@@ -122,11 +122,20 @@ export class Client {
     return this.#readAnswer(`/v1/accounts/${encodeURIComponent(account)}`, {}, (document) => parseAccount(checkField(document, "index", account)));
   }
 
-  /** Returns the index of the account that was opened with `openingKey`, even if it has another key now. */
-  async findAccount(openingKey: string): Promise<number | undefined> {
-    if (!openingKey) throw new RangeError("openingKey is empty; expected 64 hexadecimal digits");
-    const parseIndex = ({ changes: [opening] }: Document) => opening && checkField(opening, "public_key", openingKey.toLowerCase()).to;
-    return this.#readAnswer("/v1/account-changes", { kind: "open_account", public_key: openingKey }, parseIndex);
+  /** Returns the accounts that an opening or a replacement has given `publicKey`, even if they have another key now. */
+  async findAccounts(publicKey: string): Promise<number[]> {
+    if (!publicKey) throw new RangeError("publicKey is empty; expected 64 hexadecimal digits");
+    const parseChanges = ({ changes, next, has_more }: Document) => ({
+      accounts: changes.map((change: Document) => checkField(change, "public_key", publicKey.toLowerCase()).to) as number[],
+      next: has_more ? (next as number) : undefined,
+    });
+    const accounts: number[] = [];
+    for (let next: number | undefined = 0; next !== undefined; ) {
+      const page: ReturnType<typeof parseChanges> = await this.#readAnswer("/v1/account-changes", { public_key: publicKey, from: `${next}` }, parseChanges);
+      accounts.push(...page.accounts);
+      next = page.next;
+    }
+    return accounts;
   }
 
   /** Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `hasMore`. */

@@ -16,7 +16,7 @@ export interface Payout {
   reference: bigint;
   receiver: number;
   amount: bigint;
-  /** The key with which `receiver` was opened, in lower case. Only an opened account has one, since a recovery can give its index to another owner. */
+  /** The key with which `receiver` was opened. An opened account needs it, since a recovery can give its index to another owner. */
   receiverKey?: string;
 }
 

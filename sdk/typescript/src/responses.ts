@@ -15,6 +15,8 @@ export interface Account {
   publicKey: string;
   /** The key with which the account was opened, unless it is in the genesis. */
   openingKey?: string;
+  /** Whether a transfer to the account must name `openingKey`, because a recovery or a restore preceded its opening. */
+  needsOpeningKey?: boolean;
   acceptedHeight: number;
 }
 
@@ -57,8 +59,9 @@ export function parseNetwork({ genesis_hash, account_count, genesis_account_coun
   return { genesisHash: genesis_hash, accountCount: account_count, genesisAccountCount: genesis_account_count, endpoints: urls };
 }
 
-export function parseAccount({ balance, next_nonce, public_key, opening_key, accepted_height }: Document): Account {
-  return { balance: BigInt(balance), nextNonce: BigInt(next_nonce), publicKey: public_key, openingKey: opening_key, acceptedHeight: accepted_height };
+export function parseAccount({ balance, next_nonce, public_key, opening_key, needs_opening_key, accepted_height }: Document): Account {
+  const opening = { openingKey: opening_key, needsOpeningKey: needs_opening_key };
+  return { balance: BigInt(balance), nextNonce: BigInt(next_nonce), publicKey: public_key, ...opening, acceptedHeight: accepted_height };
 }
 
 export function parseResult({ id, status, height, reason, account, key_height }: Document): Result {

@@ -93,10 +93,10 @@ test("it opens an account and replaces its key", async (t) => {
   const payer = new Payer(client, await createSigner(client, 7), 7, new FileNonceStore(`${directory}/nonces-of-7`));
   const payTo = (receiverKey?: string) => payer.payOnce({ reference: 1n, receiver: 10, amount: 5n, receiverKey });
   await assert.rejects(payTo(), /as receiverKey/);
-  await assert.rejects(payTo(second.publicKey), /was not opened with/);
-  for (let attempt = 0; attempt < 2; attempt++) assert.equal((await payTo(first.publicKey)).status, "accepted");
+  await assert.rejects(payTo(funder.publicKey), /was not opened with/);
+  for (const { publicKey } of [first, second]) assert.equal((await payTo(publicKey)).status, "accepted");
   assert.equal((await client.getAccount(10)).balance, 35n);
-  assert.deepEqual([await client.findAccount(first.publicKey), await client.findAccount(second.publicKey)], [10, undefined]);
+  assert.deepEqual(await Promise.all([first, second, funder].map(({ publicKey }) => client.findAccounts(publicKey))), [[10], [10], []]);
 
   // The store has the index that the receiver had before a recovery.
   const store = new FileNonceStore(`${directory}/nonces-of-8`);
