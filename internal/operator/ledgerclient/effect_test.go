@@ -113,6 +113,9 @@ func (e *effectServer) serveStream(writer http.ResponseWriter, request *http.Req
 	writeEvent := func(event client.StreamEvent) error {
 		return errors.Join(json.NewEncoder(writer).Encode(event), controller.Flush())
 	}
+	// A node sends this too. Without it, net/http drops the request's body if the response arrives first.
+	writer.Header().Set("Accepted-Height", "0")
+	writer.WriteHeader(http.StatusContinue)
 	err := errors.Join(controller.EnableFullDuplex(), writeEvent(client.StreamEvent{GenesisHash: e.node.GetStatus().GenesisHash, Health: client.HealthServing, Node: e.node.Name}))
 	for index := uint64(0); err == nil && lines.Scan(); {
 		if len(lines.Bytes()) == 0 {
