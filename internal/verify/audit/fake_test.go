@@ -415,7 +415,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 	case resource == "accounts":
 		index, _ := strconv.Atoi(argument)
 		node.readCount++
-		return []any{client.Account{Balance: node.computeBalances()[index], NextNonce: node.computeNextNonce(index), AcceptedHeight: height}}
+		return []any{client.Account{Index: uint32(index), Balance: node.computeBalances()[index], NextNonce: node.computeNextNonce(index), AcceptedHeight: height}}
 	}
 	payment, _, _ := chain.ParseID(argument, n.genesis.Hash)
 	if request.Method == http.MethodPost {
@@ -429,7 +429,7 @@ func (n *fakeNetwork) buildAnswer(node *fakeNode, request *http.Request) (docume
 		}
 	}
 	if result, ok := node.findResult(payment); ok && !node.hasNoIndex {
-		result.Status = cmp.Or(node.lookupStatus, result.Status)
+		result.ID, result.Status = payment.FormatID(n.genesis.Hash), cmp.Or(node.lookupStatus, result.Status)
 		return []any{result}
 	}
 	return []any{client.Error{StatusCode: http.StatusNotFound, Code: client.CodeNotFound}}
