@@ -219,7 +219,8 @@ func TestUnmountedStoreBlocksDiscardUntilItIsGivenUp(t *testing.T) {
 func TestRecoveryKeepsTheBlocksThatOnlyTheStoreHolds(t *testing.T) {
 	t.Parallel()
 	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
-	n.runCommand("up --nodes 5 --accounts %d --history-store %s --durable-store", accountCount, directory)
+	hostsPath, _ := n.startAgents("east")
+	n.runCommand("up --hosts %s --nodes 5 --accounts %d --history-store %s --durable-store", hostsPath, accountCount, directory)
 	n.waitForBlocks("n4", 1)
 	n.runCommand("fault kill n4")
 	n.runCommand("backup %s", directory)
@@ -235,6 +236,7 @@ func TestRecoveryKeepsTheBlocksThatOnlyTheStoreHolds(t *testing.T) {
 
 	require.NoError(t, os.Rename(directory, directory+".volume"))
 	n.startCommand("recover --yes").expectExit(1, "may hold newer blocks")
+	n.startCommand("recover --destroyed %s", directory).expectExit(1, "not confirmed")
 	require.NoError(t, os.Rename(directory+".volume", directory))
 	n.startCommand("recover --yes").expectExit(1, saved.BlockID.String())
 	n.runCommand("recover --yes --keep %s", saved.BlockID)
