@@ -6,7 +6,7 @@ Found by a model that tested rehearsals on real processes.
 
 **Cause.** `restore` refused the newer `customers.json`, and advised moving it away. `replay` paid a name that the older mapping lacked, and did not record it.
 
-**Fix.** `restore` merges the two mappings unless they contradict each other. `replay` adds a trace's unknown names before it sends. A mapping that began with such names does not count as having those of the opening balances.
+**Fix.** `restore` merges the two mappings unless they contradict each other, or a later customer was imported while no network could check its account. `replay` adds a trace's unknown names before it sends. A mapping that began with such names does not count as having those of the opening balances.
 
 **Cost.** A hand-written trace with consistent `from_name` and `to_name` now makes its accounts customers, which generated load avoids.
 

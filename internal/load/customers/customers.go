@@ -57,6 +57,8 @@ type Mapping struct {
 	Names []string `json:"names"`
 	// LacksOpeningNames means that the first names came from a trace, so those of the opening balances may be missing.
 	LacksOpeningNames bool `json:"lacks_opening_names,omitempty"`
+	// UncheckedCount is the length of Names after the last import that added a customer while no network limited its account.
+	UncheckedCount int `json:"unchecked_count,omitempty"`
 
 	// AccountCount, unless 0, bounds the accounts of new customers, who also avoid ClientAccounts.
 	AccountCount   int            `json:"-"`
@@ -218,7 +220,9 @@ func (m *Mapping) AddCustomer(name string) (uint32, error) {
 	case account >= MaxAccountCount:
 		return 0, fmt.Errorf("there are more than %d customers", MaxAccountCount)
 	}
-	m.setName(account, name)
+	if m.setName(account, name); m.AccountCount == 0 {
+		m.UncheckedCount = len(m.Names)
+	}
 	return account, nil
 }
 

@@ -23,7 +23,8 @@ func (m *Mapping) AddNames(names map[uint32]string) error {
 	return nil
 }
 
-// MergeFiles returns the contents of a mapping's file with the customers and the unit of both arguments. It fails if they contradict each other.
+// MergeFiles returns the contents of a mapping's file with the customers and the unit of both arguments. It fails if they contradict
+// each other, or if a customer that only the first has may have got an account that is taken on the second's network.
 func MergeFiles(firstData, secondData []byte) ([]byte, error) {
 	var first, second Mapping
 	if err := cmp.Or(json.Unmarshal(firstData, &first), json.Unmarshal(secondData, &second)); err != nil {
@@ -33,6 +34,9 @@ func MergeFiles(firstData, secondData []byte) ([]byte, error) {
 	if first.Version != second.Version || isContradiction(first.FormatAmount(1), second.FormatAmount(1)) ||
 		isContradiction(first.Currency, second.Currency) || isContradiction(first.CurrencySymbol, second.CurrencySymbol) {
 		return nil, errors.New("the two have different versions, currencies or decimals")
+	}
+	if first.UncheckedCount > len(second.Names) {
+		return nil, fmt.Errorf("%q was imported while the directory had no network, so that import must be repeated afterwards", first.GetName(uint32(first.UncheckedCount-1)))
 	}
 	merged := Mapping{
 		Version: first.Version, Decimals: cmp.Or(first.Decimals, second.Decimals), LacksOpeningNames: first.LacksOpeningNames && second.LacksOpeningNames,

@@ -1,6 +1,7 @@
 package customers
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,5 +19,22 @@ func TestMergeKeepsBothMappingsUnlessTheyContradictEachOther(t *testing.T) {
 	} {
 		_, err := MergeFiles([]byte(existing), []byte(saved))
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestMergeRefusesALaterCustomerThatNoNetworkHasChecked(t *testing.T) {
+	for accountCount, isRefused := range map[int]bool{0: true, 10: false} {
+		mapping := &Mapping{}
+		addCustomer := func(name string) []byte {
+			_, err := mapping.AddCustomer(name)
+			require.NoError(t, err)
+			data, err := json.Marshal(mapping)
+			require.NoError(t, err)
+			return data
+		}
+		saved := addCustomer("alice")
+		mapping.AccountCount = accountCount
+		_, err := MergeFiles(addCustomer("bob"), saved)
+		require.Equal(t, isRefused, err != nil, "with %d accounts: %v", accountCount, err)
 	}
 }

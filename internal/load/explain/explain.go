@@ -100,9 +100,27 @@ func (e *Explainer) ExplainRow(ctx context.Context, row results.Row) (*Explanati
 	if _, isSameNetwork, _ := chain.ParseID(row.ID, e.ledger.Genesis.Hash); !isSameNetwork {
 		return nil, fmt.Errorf("row %d belongs to another network than that of --dir", row.Index)
 	}
-	explanation := e.explainRow(ctx, row)
+	var explanation *Explanation
+	if e.isAnswerDropped(ctx, row) {
+		explanation = e.buildExplanation(row, nil)
+		explanation.Notes = append(explanation.Notes, fmt.Sprintf("a restore or a recovery has dropped this answer: the current block %d does not have the transfer", row.Height))
+	} else {
+		explanation = e.explainRow(ctx, row)
+	}
 	explanation.Row = &row.Index
 	return explanation, nil
+}
+
+// isAnswerDropped reports whether the chain is proven not to have used the nonce of row at its height.
+func (e *Explainer) isAnswerDropped(ctx context.Context, row results.Row) (isDropped bool) {
+	hasLaterEpoch := slices.ContainsFunc(e.nodes, func(node inventory.NodeStatus) bool { return node.IsServing() && node.Detail.Position.Epoch > 0 })
+	if hasLaterEpoch && (row.Status == results.Accepted || row.Reason == client.ReasonInsufficientFunds) {
+		// After an error, reading the blocks reports its cause.
+		_ = e.ledger.LookUpNonces(ctx, slices.Values([]chain.NonceKey{row.NonceKey()}), func(use ledgerclient.NonceUse) {
+			isDropped = use.State != ledgerclient.NoncePruned && (use.Height != row.Height || use.Payment != row.Payment)
+		})
+	}
+	return isDropped
 }
 
 func (e *Explainer) explainRow(ctx context.Context, row results.Row) *Explanation {

@@ -24,15 +24,14 @@ const (
 	CredentialLockName = "credential.lock"
 	// LeaseDirectoryName holds the state of package ledgerclient.
 	LeaseDirectoryName = "leases"
-	// ManifestDirectoryName holds the manifests of replays.
+	// ManifestDirectoryName holds the manifests of replays. It outlives the network, since a restored one can resume them.
 	ManifestDirectoryName = "replays"
 	// OperatorFileName is the file that Attach reads.
 	OperatorFileName = "operator.json"
 
 	AccountSeedFileName = "account-seed"
 	// LeaseEntryPattern matches the files in LeaseDirectoryName: those named after a lease's ID, the position, and its earlier formats.
-	LeaseEntryPattern    = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)|kept\.nonces`
-	ManifestEntryPattern = `[0-9T.]+Z-[0-9]+\.json`
+	LeaseEntryPattern = `[A-Z2-7]{26,}\.[a-z.]+|(position|height)\.json|[0-9]{1,3}\.(json|lock)|kept\.nonces`
 
 	stateLockTimeout = 30 * time.Second
 )

@@ -33,6 +33,7 @@ func TestRollbackIsFollowedByTheLostDays(t *testing.T) {
 
 	n.runCommand("down --delete")
 	n.runCommand("restore %s --nodes 1", backupPath)
+	require.Contains(t, n.runCommand("explain --results %s", firstPath).stdout.String(), "has dropped this answer")
 	n.startCommand("replay --resume %s", manifestPaths[1]).expectExit(1, "first resume the earlier replays")
 	for _, path := range manifestPaths {
 		n.runCommand("replay --resume %s", path)
