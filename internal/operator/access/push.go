@@ -42,6 +42,9 @@ func PushRelease(ctx context.Context, network *apply.Executor, addresses []strin
 	}
 	group := network.NewHostGroup(&spec.State{}, addresses)
 	if len(addresses) == 0 {
+		if err := network.AdoptChanges(ctx); err != nil {
+			return PushResult{}, err
+		}
 		current, err := network.ReadState()
 		if err != nil {
 			return PushResult{}, err

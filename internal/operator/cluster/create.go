@@ -115,7 +115,7 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 		return plan.NewOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
 	}
 	current := &spec.State{Version: spec.StateVersion, Settings: spec.Settings{
-		HistoryStores:  options.HistoryStores,
+		HistoryStores: options.HistoryStores, Verify: options.Parameters.Verify,
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
 	current.Settings.ClientAccounts = options.ClientAccounts
@@ -132,9 +132,9 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	} else if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
 		return err
 	}
-	locations, failures := surveyHosts(ctx, network, current, current.Settings.FirstRelease)
-	if len(locations) == 0 {
-		return newPlacementError("", failures)
+	locations, failures, err := surveyFirstHosts(ctx, network, current, options.Origin)
+	if err != nil {
+		return err
 	}
 	network.ReportHostFailures(failures)
 	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), placeGenesisNodes(current, locations, options)); err != nil {

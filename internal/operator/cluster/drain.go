@@ -41,7 +41,7 @@ func Drain(ctx context.Context, network *apply.Executor, selector plan.Selector)
 	if err != nil || len(evicted) > 0 && len(selector.Names) == 0 {
 		return evicted, err
 	}
-	selected, err := network.ResolveSelector(ctx, selector, plan.ClassifyDrain)
+	selected, err := network.ResolveCompleteSelector(ctx, selector, plan.ClassifyDrain)
 	if err != nil {
 		return nil, err
 	}

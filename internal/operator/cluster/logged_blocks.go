@@ -9,31 +9,34 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // checkNoLogHolds fails with inventory.ErrMayBeHeld if the log of a managed node has a block within missing, or cannot be
 // read. No node reports such a block, and a discard would allow its deletion.
 func checkNoLogHolds(ctx context.Context, network *apply.Executor, current inventory.Inventory, missing inventory.Heights) error {
-	for _, status := range current.Nodes {
-		if status.Unmanaged || status.DataLost || !status.IsPresent() && !plan.IsDrainedWithData(status) {
-			continue
+	stored, err := network.ReadState()
+	if err != nil {
+		return err
+	}
+	holders := current.Filter(func(status inventory.NodeStatus) bool {
+		return !status.Unmanaged && !status.DataLost && (status.IsPresent() || plan.IsDrainedWithData(status))
+	})
+	group, namesByHost := network.GroupByHost(stored, collections.Map(holders, func(status inventory.NodeStatus) inventory.Node { return status.Node }))
+	_, failures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) (struct{}, error) {
+		for _, name := range namesByHost[address] {
+			if logged, err := host.ListLoggedTask.Call(ctx, target, name); err != nil {
+				return struct{}{}, fmt.Errorf("the log of %s may have heights %s, but cannot be read: %w", name, missing, err)
+			} else if held := missing.Intersect(inventory.FromIntervals(logged)); len(held) > 0 {
+				return struct{}{}, fmt.Errorf("the log of %s has heights %s, without their outcomes", name, held)
+			}
 		}
-		if logged, err := listLoggedHeights(ctx, network, status.Node); err != nil {
-			return fmt.Errorf("%w: the log of %s may have heights %s, but cannot be read: %w", inventory.ErrMayBeHeld, status.Name, missing, err)
-		} else if held := missing.Intersect(logged); len(held) > 0 {
-			return fmt.Errorf("%w: the log of %s has heights %s, without their outcomes", inventory.ErrMayBeHeld, status.Name, held)
+		return struct{}{}, nil
+	})
+	for _, address := range group.Addresses {
+		if failures[address] != nil {
+			return fmt.Errorf("%w: %w", inventory.ErrMayBeHeld, failures[address])
 		}
 	}
 	return nil
-}
-
-func listLoggedHeights(ctx context.Context, network *apply.Executor, node inventory.Node) (inventory.Heights, error) {
-	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout)
-	defer cancel()
-	target, err := network.ConnectHost(node.Host)
-	if err != nil {
-		return nil, err
-	}
-	logged, err := host.ListLoggedTask.Call(ctx, target, node.Name)
-	return inventory.FromIntervals(logged), err
 }

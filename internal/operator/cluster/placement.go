@@ -31,6 +31,22 @@ func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.Sta
 	return listLocations(current, descriptions, failures, release), failures
 }
 
+// surveyFirstHosts is surveyHosts for a new network. It fails if no host is usable, or if one has missed the deletion of the
+// network that origin, which may be nil, continues. The new one would take that host's nodes and their chain for its own.
+func surveyFirstHosts(ctx context.Context, network *apply.Executor, current *spec.State, origin *spec.Origin) ([]location, map[string]error, error) {
+	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	for _, record := range current.Hosts {
+		if origin != nil && descriptions[record.Address].GenesisHash == origin.Genesis.Hash {
+			return nil, nil, fmt.Errorf("host %s still holds the network of the backup: leave it out of the hosts file, "+
+				"or stop its agent and validators and delete its genesis and nodes directories", record.Address)
+		}
+	}
+	if locations := listLocations(current, descriptions, failures, current.Settings.FirstRelease); len(locations) > 0 {
+		return locations, failures, nil
+	}
+	return nil, nil, newPlacementError("", failures)
+}
+
 // listLocations is surveyHosts for the result of observe.DescribeHosts. It adds to failures.
 func listLocations(current *spec.State, descriptions map[string]host.Description, failures map[string]error, release string) []location {
 	common, releaseFailures := host.CheckRelease(descriptions, release)

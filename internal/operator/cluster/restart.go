@@ -67,7 +67,7 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 		return nil, err
 	}
 	defer endCommand()
-	selected, err := network.ResolveSelector(ctx, options.Selector, plan.ClassifyMember(options.ClassifyNode))
+	selected, err := network.ResolveCompleteSelector(ctx, options.Selector, plan.ClassifyMember(options.ClassifyNode))
 	if err != nil {
 		return nil, err
 	}

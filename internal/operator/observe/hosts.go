@@ -190,7 +190,7 @@ type HostSummary struct {
 
 // SummarizeHosts describes every host that runs an agent. A one-machine network has none.
 func (o *Observer) SummarizeHosts(ctx context.Context) ([]HostSummary, error) {
-	if _, err := o.QueryNodes(ctx, nil, StatusLimits{HostTimeout: ReportLimits.HostTimeout}); err != nil { // This follows the registry.
+	if err := o.AdoptChanges(ctx); err != nil {
 		return nil, err
 	}
 	current, err := o.ReadState()

@@ -43,14 +43,14 @@ type ReleaseSummary struct {
 // SurveyReleases returns the hosts of the network with their descriptions, and the nodes that have
 // not drained. A directory without a network counts as one host without nodes.
 func (o *Observer) SurveyReleases(ctx context.Context) (HostGroup, map[string]host.Description, []inventory.NodeStatus, error) {
-	current, err := o.ReadState()
-	var statuses []inventory.NodeStatus
-	if errors.Is(err, spec.ErrNoNetwork) {
-		current, err = &spec.State{}, nil
-	} else if err == nil {
-		statuses, err = o.CollectStatuses(ctx, nil, ProcessLimits)
+	var current *spec.State
+	statuses, err := o.CollectStatuses(ctx, nil, ProcessLimits)
+	if err == nil {
+		current, err = o.ReadState()
 	}
-	if err != nil {
+	if errors.Is(err, spec.ErrNoNetwork) {
+		current = &spec.State{}
+	} else if err != nil {
 		return HostGroup{}, nil, nil, err
 	}
 	group := o.GroupAllHosts(current)

@@ -29,6 +29,16 @@ func (o *Observer) collectCandidates(ctx context.Context, selector plan.Selector
 	return o.CollectStatuses(ctx, names, limits)
 }
 
+// ResolveCompleteSelector is ResolveSelector for a command that must not miss another operator's nodes in a site or on a host.
+func (o *Observer) ResolveCompleteSelector(ctx context.Context, selector plan.Selector, classify func(inventory.NodeStatus) plan.Applicability) ([]inventory.NodeStatus, error) {
+	if len(selector.Names) == 0 && selector.Site+selector.Host != "" {
+		if err := o.AdoptChanges(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return o.ResolveSelector(ctx, selector, classify)
+}
+
 // ResolveSelector returns the nodes that an operation acts on. Their Detail is set only if selector
 // filters by health. An empty selector is an error.
 func (o *Observer) ResolveSelector(ctx context.Context, selector plan.Selector, classify func(inventory.NodeStatus) plan.Applicability) ([]inventory.NodeStatus, error) {

@@ -44,6 +44,13 @@ func (o *Observer) QueryWholeNetwork(ctx context.Context, limits StatusLimits) (
 	return observed, context.Cause(ctx)
 }
 
+// AdoptChanges lists the hosts and nodes that other operators have added, and forgets those that they have removed.
+// It is for a command that would otherwise read the state without an observation of the whole network.
+func (o *Observer) AdoptChanges(ctx context.Context) error {
+	_, err := o.QueryNodes(ctx, nil, StatusLimits{HostTimeout: ReportLimits.HostTimeout})
+	return err
+}
+
 // getRegistryDigest returns the host.NodeStatus.RegistryDigest of one host's reports, or "" if it has no node.
 func getRegistryDigest(reports []host.NodeStatus) string {
 	if len(reports) == 0 {

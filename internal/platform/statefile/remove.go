@@ -12,7 +12,7 @@ import (
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
-// RemoveMatching deletes the entries of directory whose whole name matches the regular expression
+// RemoveMatching durably deletes the entries of directory whose whole name matches the regular expression
 // namePattern, with the temporary files of their interrupted writes. It then deletes directory, if
 // that is empty. A missing directory is no error.
 func RemoveMatching(files vfs.FileSystem, directory, namePattern string) error {
@@ -38,18 +38,18 @@ func removeMatching(files vfs.FileSystem, directory, namePattern string, shouldU
 	for _, entry := range entries {
 		if pattern.MatchString(entry.Name()) {
 			if shouldUnlink {
-				return files.Remove(directory)
+				return vfs.RemoveDurably(files, directory)
 			}
 			err = errors.Join(err, RemoveTree(files, filepath.Join(directory, entry.Name())))
 		}
 	}
 	if info, err := os.Lstat(directory); err == nil && info.IsDir() {
-		_ = files.Remove(directory) // This fails, as intended, for other files or a mount point.
+		_ = vfs.RemoveDurably(files, directory) // This fails, as intended, for other files or a mount point.
 	}
 	return err
 }
 
-// RemoveTree is os.RemoveAll, except that mount points stay, with the directories that lead to them.
+// RemoveTree is a durable os.RemoveAll, except that mount points stay, with the directories that lead to them.
 // The contents of those below path stay too.
 func RemoveTree(files vfs.FileSystem, path string) error {
 	if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
@@ -59,7 +59,14 @@ func RemoveTree(files vfs.FileSystem, path string) error {
 			return err
 		}
 	}
-	return removeUnlessMounted(files, path, false)
+	if err := removeUnlessMounted(files, path, false); err != nil {
+		return err
+	}
+	// A deletion must work on a full disk, and another process may have removed the parent.
+	if err := files.SyncDirectory(filepath.Dir(path)); !IsDiskFull(err) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // ResetDirectory deletes what is in the directory at path, and creates it if necessary. Mount points and

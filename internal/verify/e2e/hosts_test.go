@@ -79,6 +79,24 @@ func (n *testNetwork) deleteNetwork(agents []*testAgent) {
 	}
 }
 
+func TestRestoreRefusesAHostThatMissedTheDeletion(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, agents := n.startAgents("east", "west")
+	n.runCommand("up --hosts %s --nodes 2 --accounts 100 %s", hostsPath, shortSchedule)
+	n.runCommand("backup %s", location)
+	n.runCommand("down")
+	agents[1].stop()
+	n.startCommand("down --delete").expectExit(1, "Nothing was deleted")
+	n.runCommand("down --delete --force")
+	agents[1].start(n, "--site", "west")
+
+	n.startCommand("restore %s --hosts %s --nodes 2", location, hostsPath).expectExit(1, agents[1].address+" still holds the network")
+	require.NoError(t, host.NewLocal(host.Options{RootDirectory: agents[1].directory}).Uninstall(n.ctx))
+	n.runCommand("restore %s --hosts %s --nodes 2", location, hostsPath)
+	n.runCommand("down --delete") // The restarted agent ends before the network's cleanup.
+}
+
 func TestGeneratedChainContinuesOnHosts(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
