@@ -100,7 +100,7 @@ func (r *run) discardMissingHeights() {
 		}
 		r.checker.discarded = interval.Merge(r.checker.discarded, []interval.Range{interval.Range(missing)})
 		result := r.tryCommand("discard %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
-		if !result.isSuccess && loggedBlocksPattern.Match(result.stderr) {
+		if !result.isSuccess && unservableBlocksPattern.Match(result.stderr) {
 			r.counts["discard --force"]++
 			result = r.tryCommand("discard --force %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
 		}
@@ -110,8 +110,8 @@ func (r *run) discardMissingHeights() {
 	}
 }
 
-// loggedBlocksPattern matches the refusals of `discard` for blocks that a log has, and that `up` has not restored.
-var loggedBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snapshot leads to the logged block`)
+// unservableBlocksPattern matches the refusals of `discard` for blocks that a log has and `up` has not restored, or that a replaced disk may have.
+var unservableBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snapshot leads to the logged block|was replaced without being erased`)
 
 // branchPattern matches a branch that a refusal of `recover` offers for --keep.
 var branchPattern = regexp.MustCompile(`(?m)^  ([0-9a-f]{64})  height [^(\n]*$`)
