@@ -109,7 +109,7 @@ func (o *Observer) fetchCommittedState(ctx context.Context, genesis *chain.Genes
 	if len(sources) == 0 {
 		return "", nil, errors.Join(errors.New("no node has a readable snapshot"), unread)
 	}
-	parameters, headHeight, step := genesis.Parameters, sources[0].AcceptedHeight, genesis.Parameters.GetSnapshotStep()
+	parameters, headHeight, step := genesis.Parameters, o.readCurrentHeight(ctx, sources[0]), genesis.Parameters.GetSnapshotStep()
 	var failures []error
 	// A node skips a snapshot for which its disk has no space, and may still be writing the newest.
 	for height := (headHeight - min(headHeight, parameters.SnapshotDelay())) / step * step; height > 0 && len(failures) <= maxSkippedSnapshots; height -= step {
@@ -138,6 +138,19 @@ func (o *Observer) fetchCommittedState(ctx context.Context, genesis *chain.Genes
 	}
 	state, err := o.NewGenesisState(ctx, genesis)
 	return sources[0].Name, state, err
+}
+
+// readCurrentHeight returns the accepted height of source. While the inventory waited for a silent host, the nodes may have
+// deleted every snapshot up to the height that it lists.
+func (o *Observer) readCurrentHeight(ctx context.Context, source inventory.NodeStatus) uint64 {
+	if plan.FollowsQuorum(source) {
+		ctx, cancel := context.WithTimeout(ctx, QueryTimeout)
+		defer cancel()
+		if status, err := o.NewNodeClient(source.APIURL).GetStatus(ctx); err == nil {
+			return max(status.AcceptedHeight, source.AcceptedHeight)
+		}
+	}
+	return source.AcceptedHeight
 }
 
 // NewGenesisState returns the state at height 0.

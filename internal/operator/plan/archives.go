@@ -45,7 +45,13 @@ func DecideConfirmedDisabledArchives(current inventory.Inventory) ([]client.Arch
 
 // listArchiveCandidates returns the nodes of current that stay without leavers, and are or can become archive nodes.
 func listArchiveCandidates(current inventory.Inventory, leavers []string) (candidates []retention.Candidate) {
+	members := current.GetArchiveSet().Members
 	for _, status := range current.Nodes {
+		// Only this directory says that such a node is an archive. Another directory may have drained it.
+		if status.Archive && status.HostUnreachable && status.Detail == nil && len(members) > 0 &&
+			!slices.ContainsFunc(members, func(member client.Archive) bool { return member.Name == status.Name }) {
+			continue
+		}
 		isDeleted := status.Reserved == inventory.IntentDelete || status.DeletionAnnounced
 		if status.State != inventory.Active || slices.Contains(leavers, status.Name) || status.Health == client.HealthDiverged ||
 			!status.Archive && (status.Unmanaged || isDeleted) {

@@ -51,7 +51,12 @@ func TestSeeds(t *testing.T) {
 }
 
 // runWorld creates a network from seed, calls runEpisodes, deletes the network, and returns the first violation.
-func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) (found *violation) {
+func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) *violation {
+	return runWorldWithLayout(t, seed, func(*layout) {}, runEpisodes)
+}
+
+// runWorldWithLayout is runWorld, with changeLayout applied to the drawn layout. It must not change hostCount or linkDelay.
+func runWorldWithLayout(t *testing.T, seed uint64, changeLayout func(*layout), runEpisodes func(*world)) (found *violation) {
 	directory, err := os.MkdirTemp("", fmt.Sprintf("system-%d-", seed))
 	require.NoError(t, err)
 	var tickCount atomic.Uint64
@@ -61,6 +66,7 @@ func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) (found *viola
 		defer ignoreLeakedGoroutines()
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, directory, &tickCount)
+			changeLayout(&w.layout)
 			w.run(runEpisodes)
 			found, summary = w.violation, w.summarize()
 		})

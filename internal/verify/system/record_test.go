@@ -31,6 +31,9 @@ func (v *violation) String() string {
 	return fmt.Sprintf("%s is violated at %.3f s: %s", v.check, v.at.Seconds(), v.description)
 }
 
+// GoString keeps the excerpt out of an assertion's message.
+func (v *violation) GoString() string { return v.String() }
+
 // record is the file with every action, log line and answer of a run. It is unbuffered, so that it survives a panic.
 type record struct {
 	file      *os.File

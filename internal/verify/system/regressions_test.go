@@ -3,6 +3,7 @@ package system
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,5 +61,33 @@ func TestCopiedNodesDoNotWaitForANodeThatAnotherDirectoryHasDrained(t *testing.T
 			w.sleep(stopCheckDelay)
 			w.requireCommand(w.operators[0], "up", "--timeout=30s")
 		}}})
+	}))
+}
+
+// The layout stores a snapshot every few seconds, and a node keeps four.
+func TestSnapshotIsSavedBesideAPausedAgent(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.depth, l.snapshotInterval, l.transferInterval = 8, 24, 30*time.Millisecond }, func(w *world) {
+		w.sleep(10 * time.Second)
+		for _, host := range w.listHosts(false)[1:] {
+			agent := findAgent(host)
+			agent.Signal(syscall.SIGSTOP)
+			w.checkSavedSnapshot(w.random, w.operators[0])
+			agent.Signal(syscall.SIGCONT)
+		}
+	}))
+}
+
+func TestDrainCountsNoArchiveNodeThatAnotherDirectoryHasDrained(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.siteCount = 1 }, func(w *world) {
+		defer w.exemptFromLatency()()
+		archives := w.listArchives()
+		w.requireCommand(w.operators[1], "drain", archives[0].name)
+		agent := findAgent(archives[0].machine)
+		agent.Signal(syscall.SIGSTOP)
+		w.requireCommand(w.operators[0], "drain", archives[1].name)
+		agent.Signal(syscall.SIGCONT)
+		w.requireSuccess(w.checkArchiveCount(len(archives)))
 	}))
 }

@@ -111,11 +111,7 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	}
 	steps := []func(){
 		requireCommand("status"), requireCommand("transfer", "--from", drawCommandAccount(random), "--to", "0", "--amount", "1"),
-	}
-	// The waits for a silent host can outlast the four snapshots that a node keeps: see journal/open-leads.md.
-	keepsSnapshots := !fault.hitsHost || fault.allowsDown || w.snapshotInterval >= 128
-	if keepsSnapshots {
-		steps = append(steps, func() { w.checkSavedSnapshot(random, operator) })
+		func() { w.checkSavedSnapshot(random, operator) },
 	}
 	if w.hostCount > 0 {
 		steps = append(steps, func() { w.requireCommand(operator, "balance", "0", "--dir", w.attachNewDirectory(random, operator)) })
@@ -123,7 +119,7 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	if hasArchive || fault.keepsServing {
 		steps = append(steps, func() { w.checkExports(random, operator) }, func() { w.readHistory(random, w.findProcess(others[0].name)) })
 	}
-	if hasArchive && keepsSnapshots {
+	if hasArchive {
 		steps = append(steps, requireCommand("backup", filepath.Join(w.directory, fmt.Sprint("backup-", random.Uint32()))))
 	}
 	for _, step := range shuffleSlice(random, steps)[:3] {
