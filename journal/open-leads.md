@@ -5,10 +5,7 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bugs/bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bugs/bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bugs/bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
-- About one run of the system test in 3,000 has a transfer that takes just over 2 s, and no seed repeats it. [In the one that we examined](system-test.md#a-late-transfer), a pause left exactly a quorum of five validators.
-- Seen twice in the system test: beside a silent host, `backup` and `snapshot save` failed, because the nodes deleted the chosen snapshot during the wait for that host. Those networks stored one at least every 2.5 s.
 - By reading: `discard` cannot see the log of a node that was started by hand. And `up` stops at a drained node's logged blocks that no snapshot leads to, so it copies that node's lower blocks only after those are discarded.
-- Seen once in the system test (seed 201351): a network without an archive pruned blocks during a `backup` that waited 16 s for a paused host. The test expects every block after the backup's start, which such a network does not promise.
 - Seen once: after an interrupt, a scenario's report said that a node had stopped serving, although only the check was cancelled.
 - Seen in the [promise check](promise-check.md), on saturated cores: a stream of an archive node's whole chain timed out after 100 s. It is not traced.
 - Seen once at a load average of 187: when one node could not receive large packets, most transfers took over 2 s, and up to 16 s. It was not repeated on an idle machine.

@@ -175,7 +175,7 @@ Seed 744 once had a transfer that took 2.05 s, and passed twelve repetitions. It
 We repeated such a pause 640 times. Sixteen transfers took 1.5 to 1.85 s, and none took 2 s. In the two that we traced, the paused validator was not the proposer.
 The others got no block for half a second, and demoted the proposer. In one trace it had lacked a transfer that its backup held, and proposed just then. Its successor proposed a rival block, and was demoted too. The four validators were exactly a quorum, and needed two more ballots.
 
-The simulator did not reproduce it: with the default depth, 5,000 such pauses had no transfer over 1.5 s. We tried no fix.
+The simulator did not reproduce it: with the default depth, 5,000 such pauses had no transfer over 1.5 s. [The causes](takeovers-in-small-rosters.md) were found later.
 
 ## A blind trial of the widened test
 
@@ -216,4 +216,4 @@ Draws 19 and 21 were found through their cause, in other states than their repor
 ## The long search at `a3719bdb`
 
 Seeds from 200001 ran for 52 minutes on six shared cores, and 7 of 1,620 failed. Four were errors of the test, which are corrected. In two, `backup` and `snapshot save` failed beside a silent host: that check was narrowed, and
-the product is unchanged. In one, the test expected blocks that a network without an archive had pruned. [Open leads](open-leads.md) lists the last three.
+the product is unchanged. In one, the test expected blocks that a network without an archive had pruned. [The first two](bugs/bug-snapshot-deleted-during-wait.md) have since been fixed, and the test now accepts a block that the original chain has discarded.

@@ -48,6 +48,7 @@ func moveN3ToFullDisk(t *testing.T, n *testNetwork, nodeDisk string) string {
 }
 
 // No eviction leaves fewer than three validators, so n3 must request its leave although it cannot catch up.
+// Package system limits the duration of that drain.
 func TestDrainToOneValidatorEndsIfALeaverHasAFullDisk(t *testing.T) {
 	nodeDisk := t.TempDir()
 	mountSmallDisk(t, nodeDisk)
@@ -62,7 +63,7 @@ func TestDrainToOneValidatorEndsIfALeaverHasAFullDisk(t *testing.T) {
 		}
 		return nil
 	})
-	n.runCommand("drain n2 n3 --timeout 10s")
+	n.runCommand("drain n2 n3")
 	n.waitForStatus("n0", "serve alone", func(status client.Status) bool {
 		return status.RosterSize == 1 && status.Health == client.HealthServing
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/client"
@@ -60,6 +61,7 @@ func (w *world) checkRestoredChain(random *rand.Rand, restored *nodeProcess, ans
 		block, err := api.GetBlock(ctx, height)
 		switch {
 		case err != nil && height <= answered.Height && w.mayLackHeight(height):
+		case client.HasCode(err, client.CodePruned) && w.archiveCount == 0 && w.hasDiscarded(height):
 		case err != nil:
 			w.fail("command", "the restored archive node %s does not serve block %d: %v", head.Name, height, err)
 			return
@@ -76,4 +78,12 @@ func (w *world) checkRestoredChain(random *rand.Rand, restored *nodeProcess, ans
 
 func (w *world) mayLackHeight(height uint64) bool {
 	return w.archiveCount == 0 || readLocked(w, func() bool { return w.blocks.mayLack(height) })
+}
+
+// hasDiscarded reports whether the original chain has discarded height, as it may while a backup waits for a host.
+func (w *world) hasDiscarded(height uint64) bool {
+	return slices.ContainsFunc(readLocked(w, func() []*nodeProcess { return w.nodes }), func(original *nodeProcess) bool {
+		set := readLocked(w, func() *client.ArchiveSet { return original.status.ArchiveSet })
+		return !original.isRestored && set != nil && slices.ContainsFunc(set.Discarded, func(heights client.HeightRange) bool { return heights.First <= height && height <= heights.Last })
+	})
 }

@@ -42,6 +42,8 @@ type clients struct {
 	poolOptions client.PoolOptions
 	signer      *client.Signer
 	seed        keys.Seed
+	// isIdle suspends the transfers.
+	isIdle atomic.Bool
 
 	// The world's mutex guards the remaining fields.
 	nextNonces            [accountCount]uint64
@@ -77,7 +79,9 @@ func (w *world) startClients() {
 	w.workers.Go(func() {
 		defer func() { c.pool.Load().Close() }()
 		for w.sleep(drawDuration(submitRandom, 2*w.transferInterval)) {
-			w.submitTransfers(submitRandom)
+			if !c.isIdle.Load() {
+				w.submitTransfers(submitRandom)
+			}
 		}
 	})
 	w.workers.Go(func() {

@@ -177,7 +177,9 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		}
 	}
 	w.adoptUnavailableDisks(status, run)
-	isUp := run("up", "--timeout=30s")
+	started := w.startCommand(operator, "up", "--timeout=30s")
+	isUp := started.wait()
+	w.removeUndecodableLabels(started)
 	status = w.readStatus(operator)
 	hasQuorum := len(status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthServing })) > 0
 	if episode := w.getEpisode(); !hasQuorum && (episode.hasRecovery || episode.destroyedDiskCount > 0) {
@@ -280,6 +282,16 @@ func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) 
 // undecodableLabelPattern matches the data directory of a label that a command cannot read.
 var undecodableLabelPattern = regexp.MustCompile(`decode (\S+/data)\S*/label`)
 
+// removeUndecodableLabels follows the error of finished, if that names a label which a fault has damaged. The status
+// classifies no directory of a node without a record.
+func (w *world) removeUndecodableLabels(finished *command) (isRemoved bool) {
+	match := undecodableLabelPattern.FindStringSubmatch(finished.getErrorText())
+	if isRemoved = match != nil && w.isDamaged(match[1]); isRemoved {
+		w.removeLabels(match[1])
+	}
+	return isRemoved
+}
+
 func (w *world) removeLabels(dataPath string) {
 	for _, directory := range storage.ListLabeledDirectories(dataPath) {
 		w.requireSuccess(os.RemoveAll(filepath.Join(directory, storage.LabelFileName)))
@@ -325,9 +337,7 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 			newest = branches[index]
 		}
 		w.recoverWithoutUnreadDisks(operator, append(flags, "--keep", newest[1]))
-	} else if match := undecodableLabelPattern.FindStringSubmatch(started.getErrorText()); match != nil && w.isDamaged(match[1]) {
-		w.removeLabels(match[1]) // The restored directory of a node without a record cannot be adopted.
-	} else if round > 1 {
+	} else if !w.removeUndecodableLabels(started) && round > 1 {
 		w.removeSupersededData(started.getErrorText())
 	}
 }
