@@ -10,6 +10,6 @@ Found by a model that tested the [protection of linked data](bug-copy-deletes-li
 
 **Cost.** The files behind those links outlast the network, and the next network needs new links.
 
-**What is left.** By reading: a copy that shares only `genesis` still starts, and then writes and deletes the same marks as the original. Copy with `cp -aL`.
+**What was left.** A copy that shared only `genesis` [still took the original's marks](bug-copy-takes-linked-marks.md).
 
 **Tests.** `TestDeletingACopyKeepsTheLinkedHostFilesOfTheOriginal`, `TestCopyWithALinkedGenesisRefusesToDeleteSharedNodes`.

@@ -47,7 +47,22 @@ func (l *Local) inspectLabels(current *record) labelInspection {
 	found.Classification = addRemedy(label.Classify(found.expected, found.observed), current.Name)
 	found.awaitsMigration = current.Instance.IsZero() && found.observed[0].Label == nil &&
 		label.CheckAdoptable(found.expected, found.observed) == nil && (found.observed.MayHaveFiles() || !current.wasStarted())
+	if l.hasSharedMarks(current) {
+		found.Reason, found.IsEmpty, found.awaitsMigration = label.OtherOwner, false, false
+		found.Description = l.getMarkDirectory(current.Name) + " is shared with another copy of the network through a symbolic link: replace the link with a copy of its target"
+	}
 	return found
+}
+
+// hasSharedMarks reports whether the node's marks are behind a link, and bound to another data directory that exists.
+// A start or a new instance would take them from that directory, whose restore would then go unnoticed.
+func (l *Local) hasSharedMarks(current *record) bool {
+	if !hasLinkBelow(l.getPath(), l.getMarkDirectory(current.Name)) {
+		return false
+	}
+	binding, _ := l.openBinding(current.Name) // After an error, it binds nothing.
+	bound := identifyFile(binding.ReadDataDirectory())
+	return bound != fileIdentity{} && bound != identifyFile(current.DataDirectory)
 }
 
 // addRemedy adds the command that ends an unavailable state for good.

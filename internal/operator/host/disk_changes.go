@@ -23,7 +23,7 @@ const nodeFilePattern = nodeconfig.PeerFileName + "|archives|diverged|invalid-pr
 // wipeNode kills the node, deletes its data and formats its directory as a new instance.
 func (l *Local) wipeNode(ctx context.Context, current *record, preconditions Preconditions) error {
 	found := l.inspectLabels(current)
-	if err := label.CheckErasable(found.expected, found.observed); err != nil && !found.awaitsMigration {
+	if err := label.CheckErasable(found.expected, found.observed); err != nil && !found.awaitsMigration || found.Reason == label.OtherOwner {
 		return found.Err()
 	}
 	if err := current.stopProcess(ctx, syscall.SIGKILL); err != nil {
@@ -61,7 +61,7 @@ func (l *Local) adoptDisk(current *record) error {
 	if found.IsAvailable() {
 		return nil
 	}
-	if label.CheckAdoptable(found.expected, found.observed) != nil {
+	if label.CheckAdoptable(found.expected, found.observed) != nil || found.Reason == label.OtherOwner {
 		return found.Err()
 	}
 	current.StartFailure = ""

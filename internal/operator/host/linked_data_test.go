@@ -106,6 +106,20 @@ func TestDeletingACopyKeepsTheLinkedHostFilesOfTheOriginal(t *testing.T) {
 	}
 }
 
+func TestCopyWithALinkedGenesisLeavesTheMarksToTheOriginal(t *testing.T) {
+	original, _ := newLinkedHost(t, "genesis")
+	copied := copyHostWithLinks(t, original)
+	for _, action := range []Action{Wipe, Start, Adopt} {
+		requireRefusal(t, copied, action, "is shared with")
+	}
+	require.NoError(t, copied.Uninstall(t.Context()))
+	require.True(t, original.isBound("n0"))
+
+	renamed := NewLocal(Options{RootDirectory: filepath.Join(t.TempDir(), "renamed")})
+	require.NoError(t, os.Rename(original.options.RootDirectory, renamed.options.RootDirectory))
+	applyAction(t, renamed, Wipe)
+}
+
 func TestCopyWithALinkedGenesisRefusesToDeleteSharedNodes(t *testing.T) {
 	original, _ := newLinkedHost(t, "nodes")
 	replaceWithLink(t, original.GetGenesisDirectory())

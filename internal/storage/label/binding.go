@@ -45,6 +45,12 @@ func (b Binding) ReadInstance(dataDirectory string) (chain.InstanceID, error) {
 	return stored.Instance, err
 }
 
+// ReadDataDirectory returns the absolute path that is bound, or "" if the Binding is missing or unreadable.
+func (b Binding) ReadDataDirectory() string {
+	stored, _ := readJSON[bindingFile](b.files, b.path)
+	return stored.DataDirectory
+}
+
 // WriteInstance durably binds instance to dataDirectory. It writes nothing if that is so already.
 func (b Binding) WriteInstance(dataDirectory string, instance chain.InstanceID) error {
 	if bound, err := b.ReadInstance(dataDirectory); err == nil && bound == instance {
