@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ const (
 	recordFileName = "record.log"
 	// A failure prints up to excerptLineCount lines of the record, each cut to excerptLineLength bytes.
 	excerptLineCount, excerptLineLength = 200, 220
+	// It omits a line that repeats one of the previous repetitionWindow, as a command's progress does.
+	repetitionWindow = 4
 )
 
 // routineLinePattern matches the lines that an excerpt omits: reads, snapshots, and answers within 0.3 s.
@@ -49,7 +52,9 @@ func (r record) writeLine(source, format string, arguments ...any) {
 func formatExcerpt(text string) string {
 	var lines []string
 	for line := range strings.Lines(text) {
-		if !routineLinePattern.MatchString(line) {
+		_, message, _ := strings.Cut(strings.TrimSpace(line), " ")
+		isRepeated := slices.ContainsFunc(lines[max(0, len(lines)-repetitionWindow):], func(earlier string) bool { return strings.HasSuffix(earlier, message) })
+		if !routineLinePattern.MatchString(line) && !isRepeated {
 			lines = append(lines, strings.TrimSpace(line))
 		}
 		if strings.Contains(line, " is violated at ") {

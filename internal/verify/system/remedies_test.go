@@ -327,6 +327,11 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 	w.recordSurvivingHeight()
 	flags = append(flags, "--timeout=2m")
 	started, hasSucceeded := w.recoverWithoutUnreadDisks(operator, flags)
+	// The remedies adopt no drained node whose label a fault has deleted, so they give it up as the refusal advises.
+	if match := unlabeledDiskPattern.FindStringSubmatch(started.getErrorText()); !hasSucceeded && round > 0 && match != nil && w.isDamaged(match[1]) {
+		flags = append(flags, "--destroyed", filepath.Base(filepath.Dir(match[1])))
+		started, hasSucceeded = w.recoverWithoutUnreadDisks(operator, flags)
+	}
 	if hasSucceeded {
 		w.checkHistoryIsServed(started)
 		return
@@ -341,6 +346,9 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 		w.removeSupersededData(started.getErrorText())
 	}
 }
+
+// unlabeledDiskPattern matches the data directory for whose missing label a recovery was refused.
+var unlabeledDiskPattern = regexp.MustCompile(`may be intact, but cannot be read \((\S+/data)\S* has (files but )?no label`)
 
 // unreadDisksPattern matches the flag with which a refused recovery gives up the disks that it has not read.
 var unreadDisksPattern = regexp.MustCompile(`(?m)with: (--destroyed) (\S+)$`)
