@@ -62,7 +62,8 @@ The first one assumed that no release had opened accounts yet. Release 4 had, so
 | Execution checks a key if there is one, and admission demands it where an index can have had another owner | Chosen |
 
 An index can have had another owner only if an epoch began before its opening. A network that was never recovered or restored therefore works as in release 4.
-Admission suffices, since validators do not lie, and a recovery or a restore empties the pools. A node learns from gossip whether a validator runs release 4.
+Admission suffices, since validators do not lie. I first assumed that a recovery empties every pool, but a node that missed it passes its pending transfers to its next engine. That now drops those whose receiver has another opening key (`TestPendingTransferPassesOnlyToAChainWithTheSameReceiver`).
+A node learns from gossip whether a validator runs release 4.
 Until none does, it admits what that release would. The set of opening keys is gone, and an account takes 176 bytes again.
 
 What it leaves:

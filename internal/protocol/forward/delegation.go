@@ -35,17 +35,22 @@ type PendingTransfer struct {
 	Age time.Duration
 	// IsDelegated says that a peer has taken the transfer over, and IsAdopted that this node took it over from a peer.
 	IsDelegated, IsAdopted bool
+	// receiverKey, unless it is zero, is the receiver's opening key on the chain that admitted the transfer.
+	receiverKey chain.PublicKey
 }
 
 // ListPending returns the transfers that clients wait for at now.
 func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer) {
 	for entry := range f.pending.All() {
-		transfers = append(transfers, PendingTransfer{*entry.GetNewestSignature(), now - entry.BornAt, entry.IsDelegated, entry.IsExempt()})
+		transfers = append(transfers, PendingTransfer{Transfer: *entry.GetNewestSignature(), Age: now - entry.BornAt, IsDelegated: entry.IsDelegated, IsAdopted: entry.IsExempt()})
 	}
 	for _, arrived := range slices.Concat(f.inbox.verifying, f.inbox.overdue) {
 		if arrived.isDelegated {
 			transfers = append(transfers, PendingTransfer{Transfer: arrived.Transfer, Age: now - arrived.bornAt, IsAdopted: true})
 		}
+	}
+	for index := range transfers {
+		transfers[index].receiverKey, _ = f.chain.GetState().Keys.GetOpening(transfers[index].To)
 	}
 	return transfers
 }
@@ -55,6 +60,8 @@ func (f *Forwarder) ListPending(now time.Duration) (transfers []PendingTransfer)
 func (f *Forwarder) AdoptPending(transfer *PendingTransfer) {
 	if f.isSettled(transfer.NonceKey()) || f.pending.Contains(transfer.Payment) || f.getDurableAuthority(&transfer.Transfer) == keytable.Unknown {
 		return
+	} else if key, _ := f.chain.GetState().Keys.GetOpening(transfer.To); !transfer.receiverKey.IsZero() && key != transfer.receiverKey {
+		return // The recovery has given the receiver's index to another owner.
 	} else if transfer.IsAdopted && f.hasRivalLimit(&f.pending, &transfer.Transfer) {
 		return
 	}
