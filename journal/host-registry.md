@@ -19,13 +19,14 @@ was given up, or the command names it and fails. An irreversible step checks fir
 - An entry is keyed by the host's ID and has a version. A directory changes it only when it changes its own record, so publishing an outdated copy undoes nothing.
 - Drained and deleted names only grow. They change a directory's entry only if the node's host answers without its record.
 - `up` and `host remove` publish to all hosts. A drain, a deletion and a name claim reach seven, since a churn makes several each second.
+- `host remove` publishes before its own directory forgets the host, so that it can be repeated. `attach` drops the directory's copy: the first version kept it, which brought back the hosts from before a restore.
 - Names are claimed as a set of ranges. With a counter, two claims that the first host had ordered could refute each other on the second.
 
 **Limits.** Two `add` commands can still share a name if their first seven answering hosts are disjoint. A directory whose hosts were all removed learns nothing.
 Agents of release 4 keep no registry, so there the commands only name the unreached validators of the last roster, and names are not claimed.
 A directory adopts the address that another one uses for a host, which may not work from its own machine.
 
-**Cost.** `add` makes two more rounds of calls, with a sync on up to seven hosts. `up --hosts`, `host remove`, `host list` and the credential
-commands make one more observation, which a dead host delays by up to 5 s. This was not timed on a large network.
+**Cost.** `add` makes two more rounds of calls, with a sync on up to seven hosts. A drain and `host remove` make one more. `up --hosts`, `host list`,
+`release push` and the credential commands make one more observation, which a dead host delays by up to 5 s. This was not timed on a large network.
 
 **Tests.** `TestCommandsAccountForTheWholeNetwork` runs seeded changes of two directories that never attach again. `TestEveryDirectoryListsTheHostsOfTheLastChanges` checks the merge.

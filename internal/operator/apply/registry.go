@@ -25,7 +25,7 @@ func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observa
 		return err
 	}
 	ownDigest := host.ComputeRegistryDigest(current.Registry.Encode())
-	return e.sendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
+	return e.SendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
 		return observed.RegistryDigests[address] != ownDigest
 	}))
 }
@@ -38,7 +38,7 @@ func (e *Executor) PublishDepartures(ctx context.Context) error {
 	}
 	group, _ := e.GroupByHost(current, collections.Filter(current.ListNodes(), func(node inventory.Node) bool { return node.State == inventory.Active }))
 	addresses := collections.Filter(group.Addresses, func(address string) bool { return !e.HasTimedOut(address) })
-	return e.sendRegistry(ctx, current, addresses[:min(len(addresses), registryCopyCount)])
+	return e.SendRegistry(ctx, current, addresses[:min(len(addresses), registryCopyCount)])
 }
 
 // registerHosts registers the hosts that an earlier release has added, if hasAnswered holds. It returns the resulting state.
@@ -61,8 +61,9 @@ func (e *Executor) registerHosts(ctx context.Context, hasAnswered func(address s
 	return current, err
 }
 
-// sendRegistry only reports a host that fails, because every reader merges the copies of all hosts.
-func (e *Executor) sendRegistry(ctx context.Context, current *spec.State, addresses []string) error {
+// SendRegistry merges the registry of current into the copies at addresses. It only reports a host that fails,
+// because every reader merges the copies of all hosts.
+func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addresses []string) error {
 	if len(current.Hosts) == 0 {
 		return nil
 	}

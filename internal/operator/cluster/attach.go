@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -72,7 +73,7 @@ func Attach(ctx context.Context, network *apply.Executor, path string, hostAddre
 func keepConcurrentChanges(s *spec.State, existing, latest *spec.State, isOwned func(spec.NodeEntry) bool) {
 	s.Settings.MergeChanges(latest.Settings)
 	s.Announcements = latest.Announcements
-	if latest.GenesisHash == s.GenesisHash {
+	if !bytes.Equal(latest.Registry.Encode(), existing.Registry.Encode()) {
 		s.Registry = latest.Registry
 	}
 	for _, entry := range latest.Nodes {
@@ -135,8 +136,8 @@ func collectState(ctx context.Context, network *apply.Executor, addresses []stri
 	} else if err := current.Migrate(); err != nil {
 		return nil, err
 	}
-	current.Registry = inventory.Registry{}
-	current.Releases = nil // Another operator may have given a name to another binary.
+	current.Registry = inventory.Registry{} // It may be that of the network before a restore.
+	current.Releases = nil                  // Another operator may have given a name to another binary.
 	current.Nodes = collections.Filter(existing.Nodes, func(entry spec.NodeEntry) bool { return failures[entry.Host] != nil })
 	chosenReports := map[string]host.NodeStatus{}
 	for _, address := range addresses {

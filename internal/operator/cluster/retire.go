@@ -80,7 +80,7 @@ func RemoveHosts(ctx context.Context, network *apply.Executor, references []stri
 	if err := forgetHosts(ctx, network, addresses); err != nil {
 		return removed, err
 	}
-	return removed, cmp.Or(publishRegistry(ctx, network), RemoveArchives(ctx, network, archiveNames))
+	return removed, RemoveArchives(ctx, network, archiveNames)
 }
 
 // forgetHostAliases forgets those of addresses that lead to the same agent as a host that stays, which
@@ -198,9 +198,10 @@ func uninstallHosts(ctx context.Context, network *apply.Executor, group observe.
 	return nil
 }
 
-// forgetHosts removes the hosts at addresses, and their nodes, from the state.
+// forgetHosts removes the hosts at addresses, and their nodes, from the state. It tells the other hosts first,
+// because an interrupted command can be repeated only while this directory lists them.
 func forgetHosts(ctx context.Context, network *apply.Executor, addresses []string) error {
-	return updateHosts(ctx, network, func(current *spec.State) error {
+	forget := func(current *spec.State) error {
 		remaining := collections.Filter(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if len(remaining) == 0 {
 			return errors.New("another command has removed all other hosts, and a network needs one")
@@ -209,15 +210,16 @@ func forgetHosts(ctx context.Context, network *apply.Executor, addresses []strin
 		current.DeleteNodes(collections.Map(removed, func(entry spec.NodeEntry) string { return entry.Name }))
 		current.SetHosts(remaining)
 		return nil
-	})
-}
-
-func publishRegistry(ctx context.Context, network *apply.Executor) error {
-	observed, err := network.QueryNodes(ctx, nil, observe.ProcessLimits)
+	}
+	planned, err := network.ReadState()
 	if err != nil {
 		return err
+	} else if err := forget(planned); err != nil {
+		return err
+	} else if err := network.SendRegistry(ctx, planned, network.GroupAllHosts(planned).Addresses); err != nil {
+		return err
 	}
-	return network.PublishRegistry(ctx, observed)
+	return updateHosts(ctx, network, forget)
 }
 
 // excludeRetiringHosts returns the locations that may take a new node.

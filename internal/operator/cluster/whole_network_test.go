@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
@@ -43,6 +44,18 @@ func TestStoppedNetworkStillAccountsForTheMembersOfItsLastRoster(t *testing.T) {
 			require.DirExists(t, getStatuses(t, network)[0].DataDirectory)
 		})
 	}
+}
+
+func TestAttachForgetsTheHostsOfTheNetworkBeforeARestore(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 1, startAgent(t, network, host.Options{}))
+	require.NoError(t, network.UpdateState(t.Context(), func(current *spec.State) error {
+		current.Registry = current.Registry.RegisterHosts(nil, []inventory.HostRecord{{ID: "earlier", Address: agent.FormatPlaceholderAddress("earlier")}})
+		return nil
+	}))
+	require.NoError(t, Attach(t.Context(), network, network.GetPath(spec.OperatorFileName), nil))
+	runDown(t, network)
 }
 
 func TestUpgradeMovesAMemberThatMissedItsDrain(t *testing.T) {

@@ -33,10 +33,12 @@ func TestCommandsAccountForTheWholeNetwork(t *testing.T) {
 				for _, change := range shuffleSlice(run.random, changes) {
 					operators := shuffleSlice(run.random, w.operators)
 					change(operators[0])
-					if run.random.IntN(2) == 0 {
+					if run.random.IntN(2) == 0 && w.ctx.Err() == nil {
 						run.stopBesideSilentHost(operators[1])
 					}
-					run.stopAndStart(operators[1])
+					if run.stopAndStart(operators[1]); w.ctx.Err() != nil {
+						return
+					}
 				}
 				run.addHostWithNodes(w.operators[1]) // The first operator then deletes the network.
 			}))
