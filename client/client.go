@@ -280,7 +280,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 	if path == streamPath {
 		request.Header.Set("Content-Type", "application/x-ndjson")
 		if _, isEndless := body.(*stream); isEndless {
-			request.Header.Set("Expect", "100-continue") // See detectBuffering.
+			request.Header.Set("Expect", "100-continue") // See detectProxy.
 		}
 	} else if body != nil {
 		request.Header.Set("Content-Type", "application/json")

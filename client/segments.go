@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -18,12 +19,10 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// A proxy that buffers request bodies, as nginx does by default, never forwards an endless one. A stream then consists
+// nginx never forwards an endless request body, or without buffering only until a write blocks. So behind a proxy a stream consists
 // of segments: concurrent requests to the same path, each with a finite body. journal/pool-behind-a-proxy.md has the options.
 
 const (
-	// bufferingTimeout is how long after a proxy's 100 Continue the node's response is due.
-	bufferingTimeout = 300 * time.Millisecond
 	// maxSegmentBytes, plus sendsPerPair lines, stays below nginx's default limit of 1 MiB for a body.
 	maxSegmentBytes = 512 << 10
 	// Each open segment takes one of the node's 256 transfer streams, and delays the next segment by segmentDelay. At
@@ -32,46 +31,63 @@ const (
 	maxOpenSegments = 32
 	// idleSegmentInterval is the time between empty segments, which get the node's health.
 	idleSegmentInterval = time.Second
+	// A segment's first line is due after SilenceTimeout, plus segmentUploadTime for a body of maxSegmentBytes.
+	segmentUploadTime = time.Second
+	// A load balancer gives each segment to another node, so a failed segment is resent by itself. After
+	// maxSegmentFailures without a healthy node's line in between, the failures are the stream's.
+	maxSegmentFailures = 4
 )
 
 var (
-	errBuffered        = errors.New("a proxy buffers the request body")
-	errTooManySegments = fmt.Errorf("%d requests through a buffering proxy have unanswered transfers", maxOpenSegments)
+	errProxied          = errors.New("a proxy answers for the node")
+	errSegmentAbandoned = errors.New("the segment's node has failed")
+	errTooManySegments  = fmt.Errorf("%d requests through a proxy have unanswered transfers", maxOpenSegments)
 )
 
 // runStream runs one stream to target, in segments if a proxy requires that. It returns the error that ended it.
 func (p *Pool) runStream(target *node) (*stream, error) {
 	s := p.newStream(target.ctx, target)
 	err := s.run(s.exchangeDuplex)
-	if errors.Is(context.Cause(s.ctx), errBuffered) {
+	if errors.Is(context.Cause(s.ctx), errProxied) {
 		s = p.newStream(target.ctx, target)
 		err = s.run(s.exchangeSegments)
 	}
 	return s, err
 }
 
-// detectBuffering returns the context for a request that ends s with errBuffered if only a proxy answers it.
-// A node's own 100 Continue has the header Accepted-Height, and a paused node sends none.
-func (s *stream) detectBuffering() context.Context {
-	return httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{Got1xxResponse: func(code int, header textproto.MIMEHeader) error {
-		if code == http.StatusContinue && header.Get("Accepted-Height") == "" {
-			time.AfterFunc(bufferingTimeout, func() {
-				if !s.hasResponse.Load() {
-					s.cancel(errBuffered)
-				}
-			})
-		}
-		return nil
-	}})
+// detectProxy returns the context for a request that ends s with errProxied if a proxy takes it. A node speaks
+// only HTTP/1.1, its own 100 Continue has the header Accepted-Height, and a paused node sends none.
+func (s *stream) detectProxy() context.Context {
+	return httptrace.WithClientTrace(s.ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			if connection, isTLS := info.Conn.(*tls.Conn); isTLS && connection.ConnectionState().NegotiatedProtocol == "h2" {
+				s.cancel(errProxied)
+			}
+		},
+		Got1xxResponse: func(code int, header textproto.MIMEHeader) error {
+			if code == http.StatusContinue && header.Get("Accepted-Height") == "" {
+				s.cancel(errProxied)
+			}
+			return nil
+		},
+	})
 }
 
 // segmentedStream presents the responses of all segments to its stream as one.
 type segmentedStream struct {
 	*stream
 	handle eventHandler
-	// mutex serializes the calls of handle, and guards first, the first heartbeat of the first segment.
+	// mutex serializes the calls of handle, and guards the fields below.
 	mutex sync.Mutex
+	// first is the first heartbeat of the first segment.
 	first *StreamEvent
+	// isOpen says that the first segment has ended.
+	isOpen       bool
+	failureCount int
+	abandonedAt  time.Time
+	// decidedAt has the time of each node's last decision, and lastDecidedAt the latest of them.
+	decidedAt     map[string]time.Time
+	lastDecidedAt time.Time
 }
 
 // segment is the body of one request. It has the stream's lines after precedingCount.
@@ -81,10 +97,13 @@ type segment struct {
 }
 
 func (s *stream) exchangeSegments(query url.Values, handle eventHandler) error {
-	segmented := &segmentedStream{stream: s, handle: handle}
+	segmented := &segmentedStream{stream: s, handle: handle, decidedAt: map[string]time.Time{}}
 	if err := segmented.exchangeSegment(query, segment{}); err != nil {
 		return err
 	}
+	segmented.mutex.Lock()
+	segmented.isOpen = true
+	segmented.mutex.Unlock()
 	var workers sync.WaitGroup
 	var openCount atomic.Int64
 	for sentCount := uint64(0); clock.Sleep(s.ctx, time.Duration(openCount.Load())*segmentDelay); {
@@ -130,30 +149,117 @@ func (s *stream) waitForSegment(precedingCount uint64) (next segment, isDue bool
 	return next, isDue
 }
 
-// exchangeSegment returns nil once each line of sent has its answer. A load balancer may choose another node for
-// each segment. That is harmless within one epoch of one network, which has one chain.
+// exchangeSegment returns nil once each line of sent has its answer or is queued again. A load balancer may choose another
+// node for each segment. That is harmless within one epoch of one network, which has one chain.
 func (s *segmentedStream) exchangeSegment(query url.Values, sent segment) error {
-	var position Position
-	var eventCount, answerCount uint64
-	err := s.readResponse(s.ctx, query, bytes.NewReader(sent.body), func(events []StreamEvent) error {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	silenceTimeout := s.pool.options.SilenceTimeout
+	silenceTimer := time.AfterFunc(silenceTimeout+segmentUploadTime*time.Duration(len(sent.body))/maxSegmentBytes, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.first == nil {
-			s.first = new(events[0])
-		} else if first := &events[0]; eventCount == 0 && (first.GenesisHash != s.first.GenesisHash || first.Epoch != s.first.Epoch) {
-			return fmt.Errorf("node %s has the genesis hash %s and epoch %d, expected %s and %d", first.Node, first.GenesisHash, first.Epoch, s.first.GenesisHash, s.first.Epoch)
+		if ctx.Err() == nil && s.abandonSegment(sent) {
+			cancel(errSegmentAbandoned)
 		}
-		for index := range events {
-			if event := &events[index]; event.Result != nil {
-				position = cmp.Or(event.Position, position)
-				event.Index, event.Position, answerCount = sent.precedingCount+event.Index, position, answerCount+1
-			}
-		}
-		eventCount += uint64(len(events))
-		return s.handle(events)
 	})
-	if errors.Is(err, io.EOF) && eventCount > 0 && answerCount == sent.lineCount {
+	defer silenceTimer.Stop()
+	response := &segmentResponse{segment: sent}
+	var streamErr error
+	err := s.readResponse(ctx, query, bytes.NewReader(sent.body), func(events []StreamEvent) error {
+		silenceTimer.Reset(silenceTimeout)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if streamErr = s.receiveLines(response, events); errors.Is(streamErr, errSegmentAbandoned) {
+			cancel(errSegmentAbandoned)
+		}
+		return streamErr
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cancel(nil)
+	apiError, isNodeError := errors.AsType[*Error](err)
+	switch {
+	case errors.Is(context.Cause(ctx), errSegmentAbandoned), errors.Is(err, io.EOF) && response.nodeName != "" && response.answerCount == sent.lineCount:
+		return nil
+	case streamErr == nil && (!isNodeError || apiError.StatusCode >= http.StatusTooManyRequests) && s.abandonSegment(sent):
 		return nil
 	}
 	return err
+}
+
+// segmentResponse is what the lines of one segment's response have shown so far.
+type segmentResponse struct {
+	segment
+	nodeName    string
+	startedAt   time.Time
+	position    Position
+	answerCount uint64
+}
+
+// receiveLines passes events to the stream, without the heartbeats of a node that has failed alone. The caller must hold s.mutex.
+func (s *segmentedStream) receiveLines(response *segmentResponse, events []StreamEvent) error {
+	now := time.Now()
+	if first := &events[0]; response.startedAt.IsZero() {
+		if s.first = cmp.Or(s.first, new(*first)); first.GenesisHash != s.first.GenesisHash || first.Epoch != s.first.Epoch {
+			return fmt.Errorf("node %s has the genesis hash %s and epoch %d, expected %s and %d", first.Node, first.GenesisHash, first.Epoch, s.first.GenesisHash, s.first.Epoch)
+		}
+		response.nodeName, response.startedAt = first.Node, now
+	}
+	for index := range events {
+		switch event := &events[index]; {
+		case event.Result != nil:
+			response.position = cmp.Or(event.Position, response.position)
+			event.Index, event.Position = response.precedingCount+event.Index, response.position
+			if response.answerCount++; event.Result.IsFinal() && !event.Result.AlreadyKnown && event.Result.WinnerID == "" {
+				s.decidedAt[response.nodeName], s.lastDecidedAt = now, now
+			}
+		case IsServing(event.Health) && !s.isStuck(response, now):
+			s.failureCount = 0
+		case s.canAbandon():
+			if index > 0 {
+				if err := s.handle(events[:index]); err != nil {
+					return err
+				}
+			}
+			s.abandonSegment(response.segment)
+			return errSegmentAbandoned
+		}
+	}
+	return s.handle(events)
+}
+
+// isStuck reports whether the node of response has got no transfer decided within the Pool's timeout, as if it were cut off.
+// Unless another node has, the network may be the cause, so only one segment in maxTimeout tries that.
+func (s *segmentedStream) isStuck(response *segmentResponse, now time.Time) bool {
+	s.pool.mutex.Lock()
+	timeout := s.pool.timeout
+	s.pool.mutex.Unlock()
+	return response.answerCount < response.lineCount && now.Sub(response.startedAt) > timeout &&
+		now.Sub(s.decidedAt[response.nodeName]) > timeout && (now.Sub(s.lastDecidedAt) < timeout/2 || now.Sub(s.abandonedAt) > maxTimeout)
+}
+
+// canAbandon reports whether a failed segment is resent by itself. The caller must hold s.mutex.
+func (s *segmentedStream) canAbandon() bool {
+	return s.isOpen && s.failureCount < maxSegmentFailures && s.ctx.Err() == nil
+}
+
+// abandonSegment queues the unanswered transfers of failed, if canAbandon. The caller must hold s.mutex.
+func (s *segmentedStream) abandonSegment(failed segment) bool {
+	if !s.canAbandon() {
+		return false
+	}
+	s.failureCount, s.abandonedAt = s.failureCount+1, time.Now()
+	p := s.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := range failed.lineCount {
+		p.abandonSend(s.stream, failed.precedingCount+index+1)
+	}
+	// The stream may count as silent by now, until another node answers.
+	s.needsProbe = true
+	s.startWrite(p.getTime())
+	p.requestStep(p.getTime())
+	return true
 }

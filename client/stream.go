@@ -113,7 +113,7 @@ func (s *stream) run(exchange func(query url.Values, handle eventHandler) error)
 
 // exchangeDuplex sends all lines in one request.
 func (s *stream) exchangeDuplex(query url.Values, handle eventHandler) error {
-	return s.readResponse(s.detectBuffering(), query, s, handle)
+	return s.readResponse(s.detectProxy(), query, s, handle)
 }
 
 // readResponse posts body, and passes the lines of the response to handle as they arrive. After the last one it returns io.EOF.
@@ -218,13 +218,22 @@ func (p *Pool) removeStream(s *stream, now time.Duration) {
 	}
 	p.streams = slices.Delete(p.streams, index, index+1)
 	p.expireStream(s, now)
-	for sendIndex, sent := range s.unanswered {
-		if s.removeSend(sendIndex); sent.entry.holder == s {
-			sent.entry.releaseHolder()
-			p.urgent.insert(sent.entry, sent.entry.createdAt)
-		}
+	for sendIndex := range s.unanswered {
+		p.abandonSend(s, sendIndex)
 	}
 	sendSignal(p.refreshSignal)
+}
+
+// abandonSend stops waiting for the line of s at index, which may still take effect, and queues its transfer if s holds it.
+func (p *Pool) abandonSend(s *stream, index uint64) {
+	sent, isDue := s.unanswered[index]
+	if !isDue {
+		return
+	}
+	if s.removeSend(index); sent.entry.holder == s {
+		sent.entry.releaseHolder()
+		p.urgent.insert(sent.entry, sent.entry.createdAt)
+	}
 }
 
 func sendSignal(signal chan<- struct{}) {

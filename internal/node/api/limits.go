@@ -7,6 +7,10 @@ const (
 	maxHeaderBytes = 8 << 10
 	// maxBodyBytes holds maxBatchSize transfers of at most 280 bytes each, with room for indentation.
 	maxBodyBytes = 512 << 10
+	// maxFiniteStreamBytes is nginx's default limit for a body.
+	maxFiniteStreamBytes = 1 << 20
+	// minSendBufferBytes is the default of Linux, which a proxy can write without blocking.
+	minSendBufferBytes = 16 << 10
 	maxBatchSize = 1000
 	// maxLineBytes bounds one line of a transfer stream. Its read buffer has that size for each maxTurnSize transfers of a turn.
 	maxLineBytes   = 16 << 10

@@ -83,7 +83,7 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, false, newBodyTooLargeError()
 	} else if err != nil {
-		return nil, false, newMalformedError("the request body was incomplete after %d bytes; it must arrive within %s", len(body), readTimeout)
+		return nil, false, newIncompleteBodyError(len(body))
 	}
 	receivedAt := time.Now()
 	var members [][]byte
@@ -137,6 +137,10 @@ func (u *submitter) checkMembers(members [][]byte, firstIndex int, receivedAt ti
 	}
 	decoder.checkSignatures(waiters)
 	return waiters
+}
+
+func newIncompleteBodyError(size int) *apiError {
+	return newMalformedError("the request body was incomplete after %d bytes; it must arrive within %s", size, readTimeout)
 }
 
 func newBodyTooLargeError() *apiError {

@@ -68,6 +68,10 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	if request.Header.Get("Expect") != "" {
 		writer.WriteHeader(http.StatusContinue)
 	}
+	body, releaseBody, err := t.receiveFiniteBody(request)
+	if err != nil {
+		return err
+	}
 
 	t.output, t.heartbeatTimer = newLineWriter(writer), time.NewTimer(idleInterval)
 	defer t.heartbeatTimer.Stop()
@@ -76,7 +80,8 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	inputDone := make(chan struct{})
 	go func() {
 		defer close(inputDone)
-		if !t.readInput(request.Body) {
+		defer releaseBody()
+		if !t.readInput(body) {
 			t.cancel()
 		}
 	}()
@@ -85,6 +90,25 @@ func (s *Server) streamTransfers(writer http.ResponseWriter, request *http.Reque
 	interruptRead()
 	<-inputDone
 	return nil
+}
+
+// receiveFiniteBody returns the body of request, of which it has read one of up to maxFiniteStreamBytes already, unless it is short.
+// A response header must not precede that, since nginx then forwards no more of a body than the socket's buffer has taken.
+func (t *transferStream) receiveFiniteBody(request *http.Request) (body io.Reader, release func(), err error) {
+	if request.ContentLength <= minSendBufferBytes || request.ContentLength > maxFiniteStreamBytes {
+		return request.Body, func() {}, nil
+	}
+	upload, err := t.server.largeBodies.acquire(t.ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	upload.setIdle(true)
+	data := make([]byte, request.ContentLength)
+	if size, err := io.ReadFull(request.Body, data); err != nil {
+		upload.release()
+		return nil, nil, newIncompleteBodyError(size)
+	}
+	return bytes.NewReader(data), upload.release, nil
 }
 
 // readInput submits the lines of body, and reports whether their answers should still be written.
