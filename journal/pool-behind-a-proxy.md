@@ -15,6 +15,7 @@
 A paused node and a buffering proxy both send no response. Waiting for the 3 s timeout would delay every connection, and a second request as a probe would double the
 dials to paused nodes. So the request has `Expect: 100-continue`. nginx answers that itself at once, a paused node does not, and a running node's answer has `Accepted-Height`.
 After a `100 Continue` without that header and 300 ms without a response, the Pool changes to segments. A proxy that streams but is slower than that also gets segments, which work there too.
+The 300 ms were later dropped, since nginx also fails when it streams: [bug-pool-behind-nginx.md](bugs/bug-pool-behind-nginx.md).
 
 ## Bounding the requests
 
