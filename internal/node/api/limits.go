@@ -11,7 +11,7 @@ const (
 	maxFiniteStreamBytes = 1 << 20
 	// minSendBufferBytes is the default of Linux, which a proxy can write without blocking.
 	minSendBufferBytes = 16 << 10
-	maxBatchSize = 1000
+	maxBatchSize       = 1000
 	// maxLineBytes bounds one line of a transfer stream. Its read buffer has that size for each maxTurnSize transfers of a turn.
 	maxLineBytes   = 16 << 10
 	maxWait        = 30 * time.Second
