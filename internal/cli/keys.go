@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
@@ -104,6 +105,9 @@ func generateKey(app *application, path string) error {
 
 func readKeyFile(path string) (ed25519.PrivateKey, error) {
 	const maxSize = 1024
+	if err := statefile.CheckPrivate(path); err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -16,6 +17,9 @@ import (
 
 // credentialInterval separates two reads of the credential's files. Each of a rotation's three steps waits for one.
 const credentialInterval = time.Second
+
+// ErrAPISchemeChanged ends a node that gets a policy with another TLS setting. Its agent starts it again.
+var ErrAPISchemeChanged = errors.New("the client API needs a restart")
 
 // accessControl holds the credential in use, and implements api.Access with it.
 type accessControl struct {
@@ -78,7 +82,7 @@ func (n *Node) followCredential(ctx context.Context) error {
 		}
 		hasFailed = err != nil
 		if previous := n.access.getCredential(); latest.UsesAPITLS() != previous.UsesAPITLS() {
-			return fmt.Errorf("the client API now uses %s, which takes a restart", latest.GetAPIScheme())
+			return fmt.Errorf("%w: it now uses %s", ErrAPISchemeChanged, latest.GetAPIScheme())
 		} else if latest != previous {
 			if err := n.access.setCredential(latest); err != nil {
 				return err

@@ -9,14 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
-	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -30,7 +28,8 @@ const (
 
 var (
 	errLegacy    = errors.New("the credential is that of an earlier release, and has no roles: run 'snownet credential rotate' first")
-	errLockedOut = errors.New("nothing was changed, because another directory may have rotated the credentials: attach its operator.json")
+	errLockedOut = errors.New("nothing was changed, because another directory may have rotated the credentials: attach its operator.json. " +
+		"If none has, install this directory's credential.pem on the hosts that have another")
 )
 
 // runChange calls change, publishes the result, and reports the state after a failure too.
@@ -87,7 +86,7 @@ func Rotate(ctx context.Context, network *apply.Executor, isForced bool) (Report
 
 // checkNotLockedOut keeps a directory that a rotation has locked out from taking over the few hosts that missed it.
 func (s *session) checkNotLockedOut() error {
-	if len(s.failures) >= len(s.states) && slices.ContainsFunc(slices.Collect(maps.Values(s.failures)), isOtherCredential) {
+	if count := len(collections.Filter(slices.Collect(maps.Values(s.failures)), isOtherCredential)); count > 0 && count >= len(s.states) {
 		return errors.Join(plan.JoinHostFailures(s.failures), errLockedOut)
 	}
 	return nil
@@ -97,7 +96,7 @@ func (s *session) beginRotation() error {
 	if len(s.failures) > 0 && len(s.states) == 0 {
 		return errors.Join(plan.JoinHostFailures(s.failures), errors.New("no rotation was begun, because no host answers"))
 	}
-	return s.store(s.owner.BeginRotation())
+	return s.storeMerged(s.owner.BeginRotation())
 }
 
 func isOtherCredential(err error) bool { return errors.Is(err, agent.ErrOtherCredential) }
@@ -114,17 +113,34 @@ func Revoke(ctx context.Context, network *apply.Executor, name string, isForced 
 		} else if name == credential.SharedHostName && len(s.group.Addresses) == 0 {
 			return fmt.Errorf("no agent has another credential than %q: 'snownet credential rotate' replaces it", name)
 		}
-		if addresses := s.listHostsNamed(name); len(addresses) > 0 && !isForced {
-			statuses, err := s.collectStatuses(ctx)
-			if err != nil {
-				return err
-			}
-			if err := predictCoverage(statuses, addresses).checkCutoff(); err != nil {
+		if next != s.owner && !isForced && slices.ContainsFunc(next.ListGrants(), func(grant credential.Grant) bool { return grant.Name == name && grant.Role == credential.Host }) {
+			if err := s.checkHostIsRevocable(ctx, name); err != nil {
 				return fmt.Errorf("nothing was revoked: %w", err)
 			}
 		}
 		return s.store(next)
 	})
+}
+
+// checkHostIsRevocable fails if revoking the named host credential would cut off too many nodes, or any on a host that stays.
+func (s *session) checkHostIsRevocable(ctx context.Context, name string) error {
+	var outdated []string
+	for _, state := range s.states {
+		for node, holder := range state.NodeHolders {
+			if state.Name != name && (holder == name || holder == "") {
+				outdated = append(outdated, node)
+			}
+		}
+	}
+	if slices.Sort(outdated); len(outdated) > 0 {
+		return fmt.Errorf("%s started before their agent got another credential, and may still use %q: restart them first, as 'snownet restart --all' does", inventory.FormatNames(outdated), name)
+	}
+	addresses := s.listHosts(func(state credential.HostState) bool { return state.Name == name })
+	if len(addresses) == 0 && name != credential.SharedHostName { // Any node out of reach may have the shared one.
+		return nil
+	}
+	statuses, err := s.collectStatuses(ctx)
+	return cmp.Or(err, predictCoverage(statuses, addresses).checkCutoff())
 }
 
 // Issue writes a new credential for holder to outputPath, and returns the holder and that path. Both have defaults.
@@ -147,8 +163,10 @@ func Issue(ctx context.Context, network *apply.Executor, holder credential.Holde
 		if err != nil {
 			return err
 		}
-		// The record comes first, so that every credential which exists can be revoked.
-		if err := s.store(next); err != nil {
+		// The record comes first, so that every credential which exists can be revoked. It uses up the name, so the path is tried before.
+		if err := cmp.Or(statefile.Write(network.Environment.Files, filepath.Clean(outputPath), nil), network.Environment.Files.Remove(filepath.Clean(outputPath))); err != nil {
+			return plan.NewOptionError("--output: %w", err)
+		} else if err := s.store(next); err != nil {
 			return err
 		} else if err := s.writeIssued(holder.Role, issued, outputPath); err != nil {
 			return err
@@ -191,100 +209,4 @@ func (s *session) writeIssued(role credential.Role, issued credential.Issued, ou
 			statefile.Write(files, filepath.Join(outputPath, TokenFileName), []byte(issued.Token+"\n")))
 	}
 	return s.network.ExportOperatorFile(outputPath, issued.Credential, s.group.Addresses)
-}
-
-// Prepare precedes the start of nodes. It replaces the credential of releases 1 to 3, updates the hosts that have
-// missed a change, those at extraAddresses included, and applies usesAPITLS unless that is nil. It only reports
-// a failure that leaves the network usable. While the credentials are as Init wrote them, it calls no host.
-func Prepare(ctx context.Context, network *apply.Executor, extraAddresses []string, usesAPITLS *bool) error {
-	own, err := network.Credential.Read()
-	if err != nil {
-		if usesAPITLS == nil {
-			return nil // The hosts or the nodes name the cause.
-		}
-		return err
-	}
-	isChanged := usesAPITLS != nil && *usesAPITLS != own.UsesAPITLS()
-	if !isChanged && !own.IsLegacy() && (!own.IsOwner() || own.GetVersion() == 1 && !own.IsRotating()) {
-		return nil
-	}
-	return reconcileHosts(ctx, network, extraAddresses, usesAPITLS, isChanged)
-}
-
-// FollowNodes is Prepare for a directory that statuses show to be outdated, because another one has changed the credentials.
-func FollowNodes(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus) error {
-	own, err := network.Credential.Read()
-	isOutdated := err == nil && own.IsOwner() && slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool {
-		return status.Detail != nil && status.Detail.CredentialVersion > own.GetVersion()
-	})
-	if !isOutdated {
-		return nil
-	}
-	return reconcileHosts(ctx, network, nil, nil, false)
-}
-
-// MergeHostPolicies gives an owner's directory the changes since its operator file was copied. It changes no host.
-func MergeHostPolicies(ctx context.Context, network *apply.Executor) error {
-	if own, err := network.Credential.Read(); err != nil || !own.IsOwner() {
-		return err
-	}
-	_, err := List(ctx, network)
-	if errors.Is(err, credential.ErrForeignRotation) {
-		network.ReportProgress("%v", err)
-		return nil
-	}
-	return err
-}
-
-// reconcileHosts is the part of Prepare that calls the hosts. isChanged says that usesAPITLS contradicts the directory's policy.
-func reconcileHosts(ctx context.Context, network *apply.Executor, extraAddresses []string, usesAPITLS *bool, isChanged bool) error {
-	err := runSession(ctx, network, extraAddresses, false, func(s *session) error {
-		if err := s.checkNotLockedOut(); err != nil {
-			return err
-		}
-		if s.owner.IsLegacy() {
-			if err := s.beginRotation(); err != nil {
-				return err
-			}
-			network.ReportProgress("replacing the shared credential by one for each role. Earlier copies of %s stop working, so back it up again. Other operators must attach it, and nodes that are started by hand need the new %s",
-				spec.OperatorFileName, spec.CredentialFileName)
-		}
-		if s.owner.IsRotating() {
-			if err := s.publish(ctx, false); err != nil {
-				return err
-			}
-		}
-		if isChanged = usesAPITLS != nil && *usesAPITLS != s.owner.UsesAPITLS(); isChanged {
-			statuses, err := s.collectStatuses(ctx)
-			if err != nil {
-				return err
-			} else if slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool { return status.PID != 0 || status.Detail != nil }) {
-				return plan.NewOptionError("--api-tls=%t contradicts the running network: run 'snownet down' first", *usesAPITLS)
-			} else if err := s.store(s.owner.SetAPITLS(*usesAPITLS)); err != nil {
-				return err
-			}
-		}
-		err := s.updateHosts(ctx)
-		if len(s.failures) > 0 && err == nil {
-			network.ReportProgress("%s may lack credential version %d", inventory.FormatNames(slices.Sorted(maps.Keys(s.failures))), s.owner.GetVersion())
-		}
-		return err
-	})
-	if err != nil && !isChanged && !errors.Is(err, errLockedOut) && ctx.Err() == nil {
-		network.ReportProgress("the credentials were not updated: %v", err)
-		return nil
-	}
-	return err
-}
-
-// CheckNoPlainAPI fails if the API requires TLS, but one of statuses serves without it, because it lacks the policy.
-func CheckNoPlainAPI(network *apply.Executor, statuses []inventory.NodeStatus) error {
-	plain := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
-		return status.Detail != nil && strings.HasPrefix(status.APIURL, "http://")
-	})
-	if own, err := network.Credential.Read(); err != nil || !own.IsOwner() || !own.UsesAPITLS() || len(plain) == 0 {
-		return nil
-	}
-	return fmt.Errorf("the API of %s is plain HTTP, because the credential there is outdated: run 'snownet credential sync', or give a node that was started by hand the current %s",
-		inventory.FormatNames(inventory.ListNames(plain)), spec.CredentialFileName)
 }

@@ -44,14 +44,14 @@ func measureCoverage(statuses []inventory.NodeStatus, version uint64, failures m
 	return measured
 }
 
-// predictCoverage returns the coverage if all nodes got a policy, except those of the hosts at addresses.
+// predictCoverage returns the coverage if all nodes got a policy, except those of the hosts at addresses and those out of reach.
 func predictCoverage(statuses []inventory.NodeStatus, addresses []string) coverage {
 	predicted := coverage{nodeCount: len(statuses)}
 	for _, status := range statuses {
 		if status.Detail != nil || status.PID != 0 {
 			predicted.runningCount++
 		}
-		if slices.Contains(addresses, status.Host) {
+		if slices.Contains(addresses, status.Host) || status.Unmanaged || status.HostUnreachable {
 			predicted.lagging = append(predicted.lagging, status.Name)
 		} else if status.IsServing() {
 			predicted.servingCount++

@@ -2,13 +2,17 @@
 //
 // The owner's directory stores each policy before any host gets it, and keeps every authority that a host may still
 // use. So an interrupted change can always be finished, and a host that has missed changes can always be reached.
+// Only the TLS setting goes to the hosts first, so that no directory holds a switch for a later command to apply.
 package access
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -45,8 +49,10 @@ type session struct {
 	// states has the hosts that answer, and failures all others.
 	states   map[string]credential.HostState
 	failures map[string]error
-	// lagging names the nodes that have not confirmed the last policy, and may use an earlier one.
-	lagging []string
+	// lagging names the nodes that have not confirmed the last policy, and may use an earlier one. unexplained are
+	// those of them whose host is not in failures.
+	lagging, unexplained []string
+	abandonsRotation     bool
 }
 
 // runSession reads the policies of the network's hosts and of those at extraAddresses, merges them, and calls run.
@@ -61,21 +67,17 @@ func runSession(ctx context.Context, network *apply.Executor, extraAddresses []s
 		} else if !owner.IsOwner() && !owner.IsLegacy() {
 			return errNotOwner
 		}
-		if current, err := network.ReadState(); err == nil && len(current.Hosts) > 0 {
-			// This lists the hosts that other operators have added.
-			if _, err := network.QueryNodes(ctx, nil, observe.ProcessLimits); err != nil {
-				return err
-			}
-		}
 		current, err := network.ReadState()
-		s := &session{network: network, owner: owner, hasNetwork: err == nil}
+		s := &session{network: network, owner: owner, hasNetwork: err == nil, abandonsRotation: abandonsRotation}
+		if err == nil && len(current.Hosts) > 0 {
+			current, err = s.findAllHosts(ctx)
+		}
 		if errors.Is(err, spec.ErrNoNetwork) {
 			current = &spec.State{}
 		} else if err != nil {
 			return err
 		}
-		addresses := collections.Map(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
-		s.group = network.NewHostGroup(current, collections.AppendAllUnique(addresses, extraAddresses))
+		s.group = network.NewHostGroup(current, collections.AppendAllUnique(listAddresses(current), extraAddresses))
 		s.states, s.failures = s.callAgents(ctx, s.group.Addresses, observe.QueryTimeout, func(ctx context.Context, _ string, target *agent.Client) (credential.HostState, error) {
 			return target.ReadCredential(ctx)
 		})
@@ -83,10 +85,7 @@ func runSession(ctx context.Context, network *apply.Executor, extraAddresses []s
 			return err
 		}
 		if owner.IsOwner() {
-			merged, err := owner.MergePolicies(slices.Collect(maps.Values(s.states)), abandonsRotation)
-			if err != nil {
-				return err
-			} else if err := s.store(merged); err != nil {
+			if err := s.storeMerged(s.owner); err != nil {
 				return err
 			}
 		}
@@ -94,11 +93,46 @@ func runSession(ctx context.Context, network *apply.Executor, extraAddresses []s
 	})
 }
 
+// findAllHosts returns the state with the hosts that other operators have added. A retired authority is no longer trusted at any other.
+func (s *session) findAllHosts(ctx context.Context) (*spec.State, error) {
+	_, queryErr := s.collectStatuses(ctx)
+	current, err := s.network.ReadState()
+	if err = cmp.Or(queryErr, err); err == nil && s.owner.IsOwner() {
+		s.owner = s.owner.RetainAuthorities(slices.Concat(listAddresses(current), listUnlistedHosts(current)))
+	}
+	return current, err
+}
+
+func listAddresses(current *spec.State) []string {
+	return collections.Map(current.Hosts, func(record inventory.HostRecord) string { return record.Address })
+}
+
+// listUnlistedHosts returns the host names of the validators that an agent which current lacks may have started.
+func listUnlistedHosts(current *spec.State) (hostNames []string) {
+	for _, node := range current.UnmanagedNodes {
+		if hostName, _, err := net.SplitHostPort(node.PeerAddress); err == nil && inventory.IsLauncherName(node.Name) {
+			hostNames = collections.AppendUnique(hostNames, hostName)
+		}
+	}
+	return hostNames
+}
+
+// storeMerged stores next with the changes that the hosts have.
+func (s *session) storeMerged(next *credential.Credential) error {
+	merged, err := next.MergePolicies(collections.Map(slices.Sorted(maps.Keys(s.states)), func(address string) credential.HostState { return s.states[address] }), s.abandonsRotation)
+	if err != nil {
+		return err
+	}
+	return s.store(merged)
+}
+
 // callAgents uses a new connection for each call, since an update ends the authority of the previous one.
 func (s *session) callAgents(ctx context.Context, addresses []string, timeout time.Duration,
 	call func(ctx context.Context, address string, target *agent.Client) (credential.HostState, error),
 ) (map[string]credential.HostState, map[string]error) {
-	transport := agent.NewTransport(s.network.Environment.Transport, s.owner.UpdateTLSConfig(), observe.ConnectTimeout+s.group.ExtraTimeout)
+	owner := s.owner
+	getConfig := func(address string) *tls.Config { return owner.AgentTLSConfig(address, !s.hasNetwork) }
+	transport := agent.NewTransport(s.network.Environment.Transport, getConfig, observe.ConnectTimeout+s.group.ExtraTimeout)
 	transport.DisableKeepAlives = true
 	group, httpClient := s.group, &http.Client{Transport: transport}
 	group.Addresses = addresses
@@ -120,7 +154,8 @@ func (s *session) updateHosts(ctx context.Context) error {
 		if !isNeeded {
 			return state, nil
 		}
-		return credential.HostState{Name: state.Name, Policy: update.Policy}, target.UpdateCredential(ctx, update)
+		state.Policy = update.Policy
+		return state, target.UpdateCredential(ctx, update)
 	})
 	s.states = states
 	maps.Copy(s.failures, failures)
@@ -155,15 +190,23 @@ func (s *session) waitForNodes(ctx context.Context) (coverage, error) {
 		isAwaited := func(name string) bool { return !slices.Contains(s.lagging, name) }
 		if !slices.ContainsFunc(measured.awaited, isAwaited) || time.Now().After(deadline) {
 			s.lagging = measured.lagging
+			s.unexplained = inventory.ListNames(collections.Filter(statuses, func(status inventory.NodeStatus) bool {
+				return s.failures[status.Host] == nil && slices.Contains(s.lagging, status.Name)
+			}))
 			return measured, nil
 		}
 	}
 }
 
-// publish gives the owner's policy to the hosts and their nodes, and finishes a rotation. Unless isForced,
+// publish gives the owner's policy to the hosts and their nodes, and runs each rotation that is unfinished or needed. Unless isForced,
 // it fails before a step that would cut off too many nodes.
 func (s *session) publish(ctx context.Context, isForced bool) error {
 	for {
+		if !s.owner.IsRotating() && s.owner.NeedsRotation() {
+			if err := s.store(s.owner.BeginNeededRotation()); err != nil {
+				return err
+			}
+		}
 		if err := s.updateHosts(ctx); err != nil {
 			return err
 		}
@@ -180,11 +223,24 @@ func (s *session) publish(ctx context.Context, isForced bool) error {
 			return err
 		}
 	}
-	// Without a network the hosts are unknown, and a lagging node may be on a host that only another directory lists.
-	if s.hasNetwork && len(s.failures)+len(s.lagging) == 0 {
-		return s.store(s.owner.ForgetAuthorities())
+	return s.retainAuthorities()
+}
+
+// retainAuthorities keeps each retired authority only for the hosts that may still use it.
+func (s *session) retainAuthorities() error {
+	if !s.hasNetwork { // The hosts are unknown.
+		return nil
 	}
-	return nil
+	current, err := s.network.ReadState()
+	if err != nil {
+		return err
+	}
+	for _, address := range listAddresses(current) {
+		if !slices.Contains(s.group.Addresses, address) {
+			s.failures[address] = errors.New("another operator has just added it")
+		}
+	}
+	return s.store(s.owner.RetainAuthorities(slices.Concat(slices.Sorted(maps.Keys(s.failures)), listUnlistedHosts(current))))
 }
 
 // Report describes the credentials after a command. It has no secret.
@@ -203,14 +259,16 @@ type Report struct {
 type GrantSummary struct {
 	credential.Holder
 	IsRevoked bool `json:"revoked"`
-	// Hosts lists the agents that answer with it.
+	// Hosts lists the hosts whose agent or nodes use it.
 	Hosts []string `json:"hosts,omitempty"`
 }
 
 func (s *session) buildReport() Report {
-	report := Report{Version: s.owner.GetVersion(), IsRotating: s.owner.IsRotating(), UsesAPITLS: s.owner.UsesAPITLS(), OutdatedHosts: map[string]string{}, OutdatedNodes: s.lagging}
+	report := Report{Version: s.owner.GetVersion(), IsRotating: s.hasUnfinishedRotation(), UsesAPITLS: s.owner.UsesAPITLS(), OutdatedHosts: map[string]string{}, OutdatedNodes: s.lagging}
 	for _, grant := range s.owner.ListGrants() {
-		report.Credentials = append(report.Credentials, GrantSummary{grant.Holder, grant.IsRevoked, s.listHostsNamed(grant.Name)})
+		report.Credentials = append(report.Credentials, GrantSummary{grant.Holder, grant.IsRevoked, s.listHosts(func(state credential.HostState) bool {
+			return state.Name == grant.Name || slices.Contains(slices.Collect(maps.Values(state.NodeHolders)), grant.Name)
+		})})
 	}
 	for address, err := range s.failures {
 		report.OutdatedHosts[address] = err.Error()
@@ -223,8 +281,12 @@ func (s *session) buildReport() Report {
 	return report
 }
 
-func (s *session) listHostsNamed(name string) []string {
-	return collections.Filter(slices.Sorted(maps.Keys(s.states)), func(address string) bool { return s.states[address].Name == name })
+func (s *session) hasUnfinishedRotation() bool {
+	return s.owner.IsRotating() || s.owner.IsOwner() && s.owner.NeedsRotation()
+}
+
+func (s *session) listHosts(isListed func(credential.HostState) bool) []string {
+	return collections.Filter(slices.Sorted(maps.Keys(s.states)), func(address string) bool { return isListed(s.states[address]) })
 }
 
 // checkComplete fails if a host or a node may still accept what the policy refuses. A revoked host is expected to.
@@ -239,10 +301,13 @@ func (s *session) checkComplete() error {
 	if !s.hasNetwork {
 		s.network.ReportProgress("%s holds no network, so no host has this change yet: 'snownet up --hosts' sends it", s.network.GetDirectory())
 	}
+	var hostErr, nodeErr error
 	if len(missed) > 0 {
-		return fmt.Errorf("%w\nThese hosts lack the change, and the others have it. When they answer, run 'snownet credential sync' or 'snownet up'", plan.JoinHostFailures(missed))
-	} else if len(s.lagging) > 0 && len(s.failures) == 0 {
-		return fmt.Errorf("%s did not confirm the change. A node that was started by hand needs a new copy of %s", inventory.FormatNames(s.lagging), s.network.GetPath(spec.CredentialFileName))
+		hostErr = fmt.Errorf("%w\nThese hosts lack the change, and the others have it. When they answer, run 'snownet credential sync' or 'snownet up'", plan.JoinHostFailures(missed))
 	}
-	return nil
+	if len(s.unexplained) > 0 {
+		nodeErr = fmt.Errorf("%s did not confirm the change. A node that was started by hand needs a new copy of %s, and one on a host that this directory lacks needs 'snownet up --hosts'",
+			inventory.FormatNames(s.unexplained), s.network.GetPath(spec.CredentialFileName))
+	}
+	return errors.Join(hostErr, nodeErr)
 }

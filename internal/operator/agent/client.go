@@ -7,11 +7,11 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +25,9 @@ import (
 // idleConnectionCount lets overlapping operations, as in a churn, reuse their connections to a host.
 const idleConnectionCount = 4
 
+// maxLabelLength is the limit of RFC 1035 on one part of a host name.
+const maxLabelLength = 63
+
 // ErrOtherAPIVersion is the error for every call to an agent that serves another version of the API.
 var ErrOtherAPIVersion = errors.New("the agent has another API version: restart it with this snownet binary, which leaves its validators running (see docs/upgrade.md)")
 
@@ -32,7 +35,7 @@ var ErrOtherAPIVersion = errors.New("the agent has another API version: restart 
 var ErrOtherCredential = errors.New("the agent has another credential: run 'snownet credential sync' if it has missed a rotation, " +
 	"attach a new file if this directory has, or else install this network's credential.pem there")
 
-// ParseAddress checks HOST or HOST:PORT, and returns it with a port.
+// ParseAddress checks HOST or HOST:PORT, and returns it with a port. Its error leaves out text, which may be a line of a secret file.
 func ParseAddress(text string) (string, error) {
 	hostName, port, err := net.SplitHostPort(text)
 	if err != nil {
@@ -42,8 +45,10 @@ func ParseAddress(text string) (string, error) {
 		}
 	}
 	portNumber, portErr := strconv.ParseUint(port, 10, 16)
-	if !host.IsHostName(hostName) || portErr != nil || portNumber == 0 {
-		return "", fmt.Errorf("agent address %q must be HOST or HOST:PORT", text)
+	// A key in hexadecimal exceeds a DNS label, and must reach neither a resolver nor a message.
+	hasLongLabel := slices.ContainsFunc(strings.Split(hostName, "."), func(label string) bool { return len(label) > maxLabelLength })
+	if !host.IsHostName(hostName) || hasLongLabel || portErr != nil || portNumber == 0 {
+		return "", errors.New("an agent address must be HOST or HOST:PORT")
 	}
 	return net.JoinHostPort(hostName, strconv.FormatUint(portNumber, 10)), nil
 }
@@ -52,20 +57,29 @@ func ParseAddress(text string) (string, error) {
 // limits the TCP and the TLS handshake, so that a dead host fails long calls early too.
 func NewHTTPClient(dialer httpclient.Dialer, source *credential.Source, connectTimeout time.Duration) *http.Client {
 	return &http.Client{Transport: source.NewTransport(func(own *credential.Credential) http.RoundTripper {
-		return NewTransport(dialer, own.ClientTLSConfig(), connectTimeout)
+		return NewTransport(dialer, func(address string) *tls.Config { return own.AgentTLSConfig(address, false) }, connectTimeout)
 	})}
 }
 
-// NewTransport returns the transport of NewHTTPClient for one TLS configuration.
-func NewTransport(dialer httpclient.Dialer, config *tls.Config, connectTimeout time.Duration) *http.Transport {
+// NewTransport returns the transport of NewHTTPClient for one credential. getConfig gets an agent's address.
+func NewTransport(dialer httpclient.Dialer, getConfig func(address string) *tls.Config, connectTimeout time.Duration) *http.Transport {
 	return &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-			defer cancel()
-			return dialer.DialContext(ctx, network, address)
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCtx, cancelDial := context.WithTimeout(ctx, connectTimeout)
+			defer cancelDial()
+			connection, err := dialer.DialContext(dialCtx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			handshakeCtx, cancelHandshake := context.WithTimeout(ctx, connectTimeout)
+			defer cancelHandshake()
+			encrypted := tls.Client(connection, getConfig(address))
+			if err := encrypted.HandshakeContext(handshakeCtx); err != nil {
+				_ = connection.Close()
+				return nil, &net.OpError{Op: "TLS handshake", Err: err}
+			}
+			return encrypted, nil
 		},
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: idleConnectionCount,
 		IdleConnTimeout:     serverIdleTimeout / 2,
 	}

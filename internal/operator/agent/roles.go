@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
 
 	"rowena.example/snownet/internal/platform/credential"
 )
@@ -15,6 +13,7 @@ var (
 	owners      = []credential.Role{credential.Owner}
 	operators   = []credential.Role{credential.Operator}
 	readers     = []credential.Role{credential.Operator, credential.Viewer}
+	hosts       = []credential.Role{credential.Host}
 	fileReaders = []credential.Role{credential.Operator, credential.Viewer, credential.Host}
 )
 
@@ -49,39 +48,4 @@ func (s *Server) requireRole(served route) http.HandlerFunc {
 		}
 		served.handler.ServeHTTP(writer, request)
 	}
-}
-
-func (s *Server) readCredential(context.Context, struct{}) (credential.SignedPolicy, error) {
-	return s.getCredential().GetPolicy(), nil
-}
-
-// updateCredential stores the update before it uses it. The nodes read the same file.
-func (s *Server) updateCredential(_ context.Context, update credential.Update) (struct{}, error) {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	updated, err := s.getCredential().ApplyUpdate(update)
-	if err == nil {
-		err = s.local.WriteCredentialUpdate(updated)
-	}
-	if err == nil {
-		s.logger.Info("credential changed", "version", updated.GetVersion())
-		_, err = s.local.Credential.ReadLatest()
-	}
-	return struct{}{}, err
-}
-
-// ReadCredential returns the agent's policy, and the name that its certificate proves.
-func (c *Client) ReadCredential(ctx context.Context) (state credential.HostState, err error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		state.Name = credential.ReadHolder(info.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]).Name
-	}})
-	policy, err := postJSON[credential.SignedPolicy](ctx, c, "calls/"+callReadCredential, struct{}{})
-	state.Policy = policy
-	return state, err
-}
-
-// UpdateCredential makes the agent and its nodes apply update.
-func (c *Client) UpdateCredential(ctx context.Context, update credential.Update) error {
-	_, err := postJSON[struct{}](ctx, c, "calls/"+callUpdateCredential, update)
-	return err
 }

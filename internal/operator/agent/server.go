@@ -77,6 +77,8 @@ const (
 	callUninstall        = "uninstall"
 	callReadCredential   = "read-credential"
 	callUpdateCredential = "update-credential"
+	callSharePolicy      = "share-policy"
+	callFetchPolicy      = "fetch-policy"
 )
 
 type copyRequest struct {
@@ -147,7 +149,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
-	workers.Go(func() { s.local.Supervise(ctx, s.logger) })
+	workers.Go(func() {
+		s.fetchPolicyFromRegistry(ctx, startPeerCount, startFetchTimeout) // The host may have missed a change while it was off.
+		workers.Go(func() { s.followPolicy(ctx) })
+		s.local.Supervise(ctx, s.logger)
+	})
 	return httpserver.Serve(ctx, server, tls.NewListener(listener, &tls.Config{GetConfigForClient: s.getTLSConfig}), shutdownTimeout)
 }
 
@@ -181,6 +187,8 @@ func (s *Server) listRoutes() routeTable {
 	})
 	handleCall(routes, callReadCredential, owners, s.readCredential)
 	handleCall(routes, callUpdateCredential, owners, s.updateCredential)
+	handleCall(routes, callSharePolicy, hosts, s.sharePolicy)
+	handleCall(routes, callFetchPolicy, operators, s.fetchPolicy)
 	for _, task := range s.Tasks {
 		roles := operators
 		if slices.ContainsFunc(s.ViewerTasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {

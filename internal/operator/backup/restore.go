@@ -61,7 +61,9 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if err != nil {
 		return nil, err
 	}
-	options.Up.Origin = origin
+	if options.Up.Origin = origin; origin.UsesAPITLS {
+		options.Up.UsesAPITLS = cmp.Or(options.Up.UsesAPITLS, new(true))
+	}
 	if err := cluster.Create(ctx, network, options.Up); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -79,7 +80,7 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 	if options.Release, err = chooseJoinRelease(ctx, network, options.Release, mostCommonRelease); err != nil {
 		return nil, err
 	}
-	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	descriptions, failures := access.DescribeCurrentHosts(ctx, network.GroupAllHosts(current))
 	if err := checkRunsBeside(ctx, network, options.Release, descriptions, statuses); err != nil {
 		network.ReportHostFailures(failures)
 		return nil, err

@@ -57,7 +57,7 @@ func ensureNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 			return err
 		}
 		if network.CheckExists() == nil && network.CheckUpgraded() == nil { // Otherwise it follows the creation or the migration.
-			if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
+			if err := access.Prepare(ctx, network, options.HostAddresses); err != nil {
 				return err
 			}
 		}
@@ -129,7 +129,7 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	current.Settings.SiteRoundTripsMs = options.expandRoundTripsMs(len(current.Settings.Sites))
 	if err := prepareDirectory(network, options); err != nil {
 		return err
-	} else if err := access.Prepare(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
+	} else if err := access.Prepare(ctx, network, options.HostAddresses); err != nil {
 		return err
 	}
 	locations, failures, err := surveyFirstHosts(ctx, network, current, options.Origin)
@@ -140,6 +140,9 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), placeGenesisNodes(current, locations, options)); err != nil {
 		return err
 	} else if err := checkMemory(current, locations, options.GetAccountCount(), len(current.Nodes)); err != nil {
+		return err
+	}
+	if err := access.SwitchAPITLS(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
 		return err
 	}
 	network.ReportProgress("creating %s in %s, and %d accounts", inventory.FormatNodeCount(len(current.Nodes)), english.Plural(len(current.Settings.Sites), "site", ""), options.GetAccountCount())

@@ -266,7 +266,8 @@ func askThroughAPI(ctx context.Context, network *apply.Executor, nodes []invento
 			if err == nil && status.Health != client.HealthDraining {
 				_, err = api.Drain(ctx, client.DrainRequest{Token: operator.Prove(nodeconfig.FormatDrainText(status.ValidatorID))})
 			}
-			if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeNotFound) {
+			// A node that has missed a rotation is cut off, so the network evicts it.
+			if client.HasCode(err, client.CodeForbidden) && status.CredentialVersion >= operator.GetVersion() || client.HasCode(err, client.CodeNotFound) {
 				return fmt.Errorf("ask %s to leave: %w", node.Name, err)
 			}
 			return nil

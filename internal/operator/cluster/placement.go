@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"rowena.example/snownet/internal/operator/access"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
@@ -27,14 +27,14 @@ type location struct {
 // reason why each other host cannot. It updates current with the sites of hosts that answer for the
 // first time, and with the settings that another operator's directory has changed.
 func surveyHosts(ctx context.Context, network *apply.Executor, current *spec.State, release string) ([]location, map[string]error) {
-	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	descriptions, failures := access.DescribeCurrentHosts(ctx, network.GroupAllHosts(current))
 	return listLocations(current, descriptions, failures, release), failures
 }
 
 // surveyFirstHosts is surveyHosts for a new network. It fails if no host is usable, or if one has missed the deletion of the
 // network that origin, which may be nil, continues. The new one would take that host's nodes and their chain for its own.
 func surveyFirstHosts(ctx context.Context, network *apply.Executor, current *spec.State, origin *spec.Origin) ([]location, map[string]error, error) {
-	descriptions, failures := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	descriptions, failures := access.DescribeCurrentHosts(ctx, network.GroupAllHosts(current))
 	for _, record := range current.Hosts {
 		if origin != nil && descriptions[record.Address].GenesisHash == origin.Genesis.Hash {
 			return nil, nil, fmt.Errorf("host %s still holds the network of the backup: leave it out of the hosts file, "+
@@ -47,7 +47,7 @@ func surveyFirstHosts(ctx context.Context, network *apply.Executor, current *spe
 	return nil, nil, newPlacementError("", failures)
 }
 
-// listLocations is surveyHosts for the result of observe.DescribeHosts. It adds to failures.
+// listLocations is surveyHosts for the result of access.DescribeCurrentHosts. It adds to failures.
 func listLocations(current *spec.State, descriptions map[string]host.Description, failures map[string]error, release string) []location {
 	common, releaseFailures := host.CheckRelease(descriptions, release)
 	canRun := func(address string) bool {

@@ -65,9 +65,13 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	if err := cmp.Or(network.PublishRegistry(ctx, observed), bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease)); err != nil {
 		return nil, err
 	}
-	statuses := observed.Nodes
+	statuses, wasUpgraded := observed.Nodes, network.CheckUpgraded() == nil
+	if wasUpgraded {
+		if err := access.SwitchAPITLS(ctx, network, nil, options.UsesAPITLS); err != nil {
+			return nil, err
+		}
+	}
 	if options.ToRelease != "" {
-		wasUpgraded := network.CheckUpgraded() == nil
 		if !wasUpgraded {
 			whole, err := network.QueryWholeNetwork(ctx, observe.DecisionLimits)
 			if err = cmp.Or(err, checkUpgradeMayBegin(ctx, network, whole.Inventory)); err != nil {
@@ -79,7 +83,9 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 		}
 		// Until now the earlier release had to be able to run the network, and so to read its credential.
 		if !wasUpgraded {
-			if err := access.Prepare(ctx, network, nil, options.UsesAPITLS); err != nil {
+			if err := access.Prepare(ctx, network, nil); err != nil {
+				return nil, err
+			} else if err := access.SwitchAPITLS(ctx, network, nil, options.UsesAPITLS); err != nil {
 				return nil, err
 			}
 		}
@@ -97,7 +103,7 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	}
 	if err := access.FollowNodes(ctx, network, statuses); err != nil {
 		return nil, err
-	} else if err := access.CheckNoPlainAPI(network, statuses); err != nil {
+	} else if err := access.CheckAPIScheme(network, statuses, options.UsesAPITLS); err != nil {
 		return nil, err
 	}
 	applyArchiveSettings(ctx, network, statuses)

@@ -35,6 +35,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/label"
 )
@@ -91,6 +92,8 @@ type Description struct {
 	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
 	// KeepsRegistry is false for an agent of release 4.
 	KeepsRegistry bool `json:"keeps_registry,omitempty"`
+	// Policy is nil for an agent of release 4.
+	Policy *credential.Summary `json:"policy,omitempty"`
 	// Settings is the last Installation.Settings or CreateRequest.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"strings"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/storage/label"
@@ -178,3 +180,6 @@ func ListNames(statuses []NodeStatus) []string {
 	}
 	return names
 }
+
+// UsesAPITLS reports whether the node's API required TLS when the node last started.
+func (n Node) UsesAPITLS() bool { return strings.HasPrefix(n.APIURL, "https://") }

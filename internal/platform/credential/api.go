@@ -61,8 +61,11 @@ func (c *Credential) GetAPIScheme() string {
 
 // GetToken returns the holder's bearer token for the client API.
 func (c *Credential) GetToken() string {
-	if secret := c.policy.getActive().Secret; len(secret) > 0 {
-		return deriveToken(secret)
+	active := c.policy.getActive()
+	if held, isOwner := findAuthority(c.contents.Authorities, active.Authority); isOwner && active.HasOwnerGrant {
+		return deriveToken(held.Key)
+	} else if len(active.Secret) > 0 {
+		return deriveToken(active.Secret)
 	}
 	return c.contents.Token
 }

@@ -67,14 +67,16 @@ func connectPeers(client, server *Credential) error {
 }
 
 func sendUpdate(owner, host *Credential) (*Credential, error) {
-	if err := runHandshake(owner.UpdateTLSConfig(), host.ServerTLSConfig()); err != nil {
+	if err := runHandshake(owner.AgentTLSConfig("host:1", true), host.ServerTLSConfig()); err != nil {
 		return nil, err
 	}
 	update, _ := owner.BuildUpdate(getState(host))
 	return host.ApplyUpdate(update)
 }
 
-func getState(host *Credential) HostState { return HostState{host.holder.Name, host.GetPolicy()} }
+func getState(host *Credential) HostState {
+	return HostState{Name: host.holder.Name, Policy: host.GetPolicy()}
+}
 
 func issue(owner *Credential, name string, role Role) (*Credential, Issued) {
 	return requireValues(owner.Issue(Holder{name, role}))
@@ -86,7 +88,7 @@ func rotate(owner *Credential) *Credential {
 
 func TestEachStepOfARotationTalksToThePreviousOne(t *testing.T) {
 	withHost, _ := issue(NewOwner(), "lost", Host)
-	legacy, revoking := newLegacy(), requireValue(withHost.Revoke("lost"))
+	legacy, revoking := newLegacy(), requireValue(withHost.Revoke("lost")).BeginNeededRotation()
 	for name, test := range map[string]struct{ host, owner *Credential }{
 		"rotation":   {withHost.IssueHost(SharedHostName), withHost.BeginRotation()},
 		"revocation": {withHost.IssueHost(SharedHostName), revoking},
@@ -120,7 +122,7 @@ func TestHostThatMissedRotationsIsReachedUntilTheOwnerForgets(t *testing.T) {
 	owner := rotate(rotate(migrated))
 	for _, host := range []*Credential{legacy, migrated.IssueHost(SharedHostName)} {
 		require.NoError(t, connectPeers(requireValue(sendUpdate(owner, host)), owner.IssueHost(SharedHostName)))
-		_, err := sendUpdate(owner.ForgetAuthorities(), host)
+		_, err := sendUpdate(owner.RetainAuthorities(nil), host)
 		require.Error(t, err)
 	}
 }

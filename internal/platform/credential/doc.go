@@ -4,6 +4,9 @@
 // the operator whose credential also has the authority's key. It signs the Policy, of which every host keeps a copy.
 // Certificates are valid from 1950 to 9999, so no check depends on a wall clock.
 //
+// Access changes only on purpose: no merge of policies and no update of a host undoes a revocation or changes
+// whether the client API uses TLS, and a generation that a revoked host may know is replaced.
+//
 // A rotation replaces the Policy's generation in three versions. Each can talk to the one before it:
 //
 //	[old, new]   holders send with the old generation, and accept both

@@ -7,37 +7,58 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 )
 
-// maxGrantCount keeps a policy below 1 MB. A revoked grant still counts.
-const maxGrantCount = 4096
+const (
+	// maxGrantCount keeps a policy below 1 MB. A revoked grant still counts.
+	maxGrantCount = 4096
+	// ownerGrantPrefix has a space, which no issued name has.
+	ownerGrantPrefix = OwnerName + " "
+)
 
 // authority is a certificate authority that some host may still use. A legacy one has no key.
 type authority struct {
 	KeyPair
 	// Owner is the owner's certificate from it.
 	Owner KeyPair `json:"owner"`
+	// OutdatedHosts lists the only hosts at which it is trusted once the policy no longer accepts it. See RetainAuthorities.
+	OutdatedHosts []string `json:"outdated_hosts,omitempty"`
 }
 
 func newAuthority() authority {
 	pair := newAuthorityPair("authority", generateKey())
-	return authority{pair, issueIdentity(pair, Holder{OwnerName, Operator})}
+	return authority{KeyPair: pair, Owner: issueIdentity(pair, Holder{OwnerName, Operator})}
 }
 
-func newGeneration(previous generation, authorityCertificate []byte) generation {
-	created := generation{Number: previous.Number + 1, Authority: authorityCertificate, Secret: generateBytes(secretSize)}
+// buildOwnerGrant returns the grant of the owner's API token. That derives from the authority's key, so the
+// replacement of the hosts' secrets leaves it valid in every owner's directory.
+func (a authority) buildOwnerGrant() Grant {
+	return Grant{Holder: Holder{ownerGrantPrefix + computeLineage(a.Certificate), Operator}, TokenHash: hashToken(deriveToken(a.Key))}
+}
+
+func (g Grant) isOwners() bool { return strings.HasPrefix(g.Name, ownerGrantPrefix) }
+
+// addGeneration makes p accept new secrets under issuer.
+func (p *policy) addGeneration(issuer authority) {
+	var previous generation
+	if len(p.Generations) > 0 {
+		previous = p.getActive()
+	}
+	created := generation{Number: previous.Number + 1, Authority: issuer.Certificate, Secret: generateBytes(secretSize), HasOwnerGrant: true}
 	created.APIAuthority, created.APIChain = newAPIAuthority(previous)
-	return created
+	p.mergeGrants(issuer.buildOwnerGrant())
+	p.Generations = append(p.Generations, created)
 }
 
 // NewOwner creates a certificate authority, and returns its owner's credential.
 func NewOwner() *Credential {
-	first := newAuthority()
-	return signPolicy(policy{
-		Lineage: computeLineage(first.Certificate), Version: 1, Generations: []generation{newGeneration(generation{}, first.Certificate)},
-		Grants: []Grant{{Holder: Holder{SharedHostName, Host}}},
-	}, []authority{first})
+	issuer := newAuthority()
+	first := policy{Lineage: computeLineage(issuer.Certificate), Version: 1, Grants: []Grant{{Holder: Holder{SharedHostName, Host}}}}
+	first.addGeneration(issuer)
+	return signPolicy(first, []authority{issuer})
 }
 
 // signPolicy returns the owner's credential with next. authorities must include its active one.
@@ -102,7 +123,9 @@ func (c *Credential) change(authorities []authority, edit func(*policy)) *Creden
 }
 
 // ListGrants returns the issued credentials, oldest first.
-func (c *Credential) ListGrants() []Grant { return slices.Clone(c.policy.Grants) }
+func (c *Credential) ListGrants() []Grant {
+	return slices.DeleteFunc(slices.Clone(c.policy.Grants), Grant.isOwners)
+}
 
 // Issued is the result of Issue. A Client has no Credential, and a Host no Token of its own.
 type Issued struct {
@@ -117,7 +140,7 @@ func (c *Credential) Issue(holder Holder) (owner *Credential, issued Issued, err
 		return nil, issued, errors.New("a rotation is unfinished: run 'snownet credential rotate' first")
 	case holder.Name == OwnerName || c.policy.findGrant(holder.Name) >= 0:
 		return nil, issued, fmt.Errorf("the name %q has been used: choose another", holder.Name)
-	case len(c.policy.Grants) >= maxGrantCount:
+	case len(c.ListGrants()) >= maxGrantCount:
 		return nil, issued, fmt.Errorf("the network has issued its limit of %d credentials", maxGrantCount)
 	}
 	grant := Grant{Holder: holder}
@@ -149,31 +172,25 @@ func (c *Credential) IssueHost(name string) *Credential {
 }
 
 // Revoke returns the credential whose policy refuses the named holder. A host knows the generation's secrets,
-// so its revocation also begins a rotation, which keeps the authority.
+// so NeedsRotation holds after its revocation, and after a rotation that was in progress.
 func (c *Credential) Revoke(name string) (*Credential, error) {
 	index := c.policy.findGrant(name)
 	switch {
 	case name == OwnerName:
 		return nil, errors.New("the owner's credential cannot be revoked: 'snownet credential rotate' replaces it")
-	case index < 0:
+	case index < 0 || c.policy.Grants[index].isOwners():
 		return nil, fmt.Errorf("no credential has the name %q: see 'snownet credential list'", name)
 	case c.isRevoked[name]:
 		return c, nil
 	}
-	isHost := c.policy.Grants[index].Role == Host
-	if isHost && c.IsRotating() {
-		return nil, errors.New("a rotation is unfinished, and the host may know its secrets: run 'snownet credential rotate' first")
-	}
 	return c.change(c.contents.Authorities, func(next *policy) {
-		if next.Grants[index].IsRevoked = true; isHost {
-			next.Generations = append(next.Generations, newGeneration(next.getActive(), next.getActive().Authority))
-		}
+		next.mergeGrants(Grant{Holder: next.Grants[index].Holder, IsRevoked: true})
 	}), nil
 }
 
 // SetAPITLS returns the credential whose policy has the given UsesAPITLS.
 func (c *Credential) SetAPITLS(usesTLS bool) *Credential {
-	return c.change(c.contents.Authorities, func(next *policy) { next.UsesAPITLS = usesTLS })
+	return c.change(c.contents.Authorities, func(next *policy) { next.UsesAPITLS, next.APITLSVersion = usesTLS, next.APITLSVersion+1 })
 }
 
 // IsRotating reports whether the policy accepts two generations. It applies to any holder.
@@ -189,12 +206,27 @@ func (c *Credential) IsReplacingAuthority() bool {
 func (c *Credential) BeginRotation() *Credential {
 	authorities, created := c.contents.Authorities, newAuthority()
 	if c.IsLegacy() {
-		authorities = []authority{{KeyPair{Certificate: c.policy.getActive().Authority}, c.identity}}
+		authorities = []authority{{KeyPair: KeyPair{Certificate: c.policy.getActive().Authority}, Owner: c.identity}}
 	}
 	return c.change(append(slices.Clip(authorities), created), func(next *policy) {
-		next.Generations = append(next.Generations, newGeneration(next.getActive(), created.Certificate))
-		next.mergeGrants(policy{Grants: []Grant{{Holder: Holder{SharedHostName, Host}}}})
+		next.mergeGrants(Grant{Holder: Holder{SharedHostName, Host}})
+		next.addGeneration(created)
 	})
+}
+
+// NeedsRotation reports whether a revoked host may know the active secrets, or a merge has displaced the
+// rotation that this directory has begun. c must not be rotating.
+func (c *Credential) NeedsRotation() bool {
+	return c.policy.getActive().IsExposed || !c.policy.acceptsAuthority(c.getLatestAuthority().Certificate)
+}
+
+// BeginNeededRotation returns the credential that has begun the rotation of NeedsRotation.
+func (c *Credential) BeginNeededRotation() *Credential {
+	return c.change(c.contents.Authorities, func(next *policy) { next.addGeneration(c.getLatestAuthority()) })
+}
+
+func (c *Credential) getLatestAuthority() authority {
+	return c.contents.Authorities[len(c.contents.Authorities)-1]
 }
 
 // AdvanceRotation returns the credential with the rotation's next policy. Holders that lack the policy of c
@@ -207,15 +239,31 @@ func (c *Credential) AdvanceRotation() *Credential {
 		}
 		next.Generations = next.Generations[:1]
 		for index, grant := range next.Grants {
-			next.Grants[index].IsRevoked = grant.IsRevoked || c.IsReplacingAuthority() && grant.HasRole(Operator, Viewer)
+			isVoided := grant.HasRole(Operator, Viewer) && grant.Name != ownerGrantPrefix+computeLineage(next.getActive().Authority)
+			next.Grants[index].IsRevoked = grant.IsRevoked || c.IsReplacingAuthority() && isVoided
 		}
 	})
 }
 
-// ForgetAuthorities returns c without the authorities that the policy no longer accepts. Call it once no host uses one.
-func (c *Credential) ForgetAuthorities() *Credential {
-	kept := slices.DeleteFunc(slices.Clone(c.contents.Authorities), func(held authority) bool { return !c.policy.acceptsAuthority(held.Certificate) })
+// RetainAuthorities returns the credential that trusts each authority which the policy no longer accepts only at
+// those of hosts at which c does, and that forgets one without any. An entry is an agent's address, or a host name for all its ports.
+func (c *Credential) RetainAuthorities(hosts []string) *Credential {
+	var kept []authority
+	for _, held := range c.contents.Authorities {
+		if !c.policy.acceptsAuthority(held.Certificate) && !bytes.Equal(held.Certificate, c.getLatestAuthority().Certificate) {
+			remaining := slices.DeleteFunc(slices.Clone(hosts), func(entry string) bool { return held.OutdatedHosts != nil && !held.isTrustedAt(entry) })
+			if held.OutdatedHosts = remaining; len(remaining) == 0 {
+				continue
+			}
+		}
+		kept = append(kept, held)
+	}
 	return signPolicy(c.policy, kept)
+}
+
+func (a authority) isTrustedAt(address string) bool {
+	hostName, _, _ := net.SplitHostPort(address)
+	return slices.Contains(a.OutdatedHosts, address) || slices.Contains(a.OutdatedHosts, hostName)
 }
 
 // HostState is what the owner knows of a host's credential.
@@ -223,6 +271,9 @@ type HostState struct {
 	// Name is that of the host's certificate.
 	Name   string
 	Policy SignedPolicy
+	// NodeHolders has the name of the credential of each running node. It differs from Name if the agent has
+	// been restarted with another file.
+	NodeHolders map[string]string
 }
 
 // GetPolicy applies to any holder.
@@ -243,43 +294,4 @@ func (c *Credential) BuildUpdate(state HostState) (update Update, isNeeded bool)
 		update.Identity = c.issueActiveIdentity(Holder{state.Name, Host})
 	}
 	return update, true
-}
-
-// ErrForeignRotation is the error for a rotation whose new authority only another directory has.
-var ErrForeignRotation = errors.New("another operator's directory has begun a rotation: finish it there and attach its operator.json, or abandon it with 'snownet credential rotate --force'")
-
-// MergePolicies returns the credential with every change that another owner's directory has sent to the hosts
-// with states. It ignores a policy that the active authority has not signed. With abandonsRotation, it undoes
-// the beginning of that directory's rotation instead of failing with ErrForeignRotation.
-func (c *Credential) MergePolicies(states []HostState, abandonsRotation bool) (*Credential, error) {
-	policies, isSeen := []policy{c.policy}, map[string]bool{string(c.contents.Policy.Encoded): true}
-	for _, state := range states {
-		if key := string(state.Policy.Encoded); !isSeen[key] && state.Policy.isSignedBy(c.policy.getActive().Authority) {
-			decoded, err := state.Policy.decode()
-			if err != nil {
-				return nil, err
-			}
-			policies, isSeen[key] = append(policies, decoded), true
-		}
-	}
-	merged := slices.MaxFunc(policies, policy.compareAge)
-	var needsVersion bool
-	var highestVersion uint64
-	for _, other := range policies {
-		highestVersion = max(highestVersion, other.Version)
-	}
-	rivals := slices.DeleteFunc(slices.Clone(policies), func(other policy) bool { return other.compareAge(merged) < 0 })
-	for _, other := range policies {
-		needsVersion = merged.mergeGrants(other) || needsVersion
-	}
-	if !c.holdsAuthoritiesOf(merged) {
-		if merged.Generations = merged.Generations[:1]; !abandonsRotation || !c.holdsAuthoritiesOf(merged) {
-			return nil, ErrForeignRotation
-		}
-		needsVersion = true
-	}
-	if needsVersion || len(rivals) > 1 {
-		merged.Version = highestVersion + 1
-	}
-	return signPolicy(merged, c.contents.Authorities), nil
 }

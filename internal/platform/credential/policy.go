@@ -74,6 +74,10 @@ type generation struct {
 	// APIAuthority signs the certificates of the client API. In APIChain each earlier one, newest first, signs its successor.
 	APIAuthority KeyPair  `json:"api_authority,omitzero"`
 	APIChain     [][]byte `json:"api_chain,omitempty"`
+	// IsExposed means that a revoked host may know the secrets, so another rotation must follow.
+	IsExposed bool `json:"exposed,omitempty"`
+	// HasOwnerGrant means that every policy which accepts the generation has the result of buildOwnerGrant.
+	HasOwnerGrant bool `json:"owner_grant,omitempty"`
 }
 
 // policy is the state that all hosts of a network share. Only hosts and the owner have its secrets.
@@ -85,6 +89,8 @@ type policy struct {
 	Generations []generation `json:"generations"`
 	Grants      []Grant      `json:"grants,omitempty"`
 	UsesAPITLS  bool         `json:"api_tls,omitempty"`
+	// APITLSVersion counts the changes of UsesAPITLS. Release 4 leaves it at 0.
+	APITLSVersion uint64 `json:"api_tls_version,omitempty"`
 }
 
 // SignedPolicy is an encoded policy with a signature from each of the owner's authorities, so that a host
@@ -113,6 +119,11 @@ func (s SignedPolicy) isSignedBy(authority []byte) bool {
 
 func (p policy) getActive() generation { return p.Generations[0] }
 
+// getLatest returns the generation that is active, or that the rotation makes so.
+func (p policy) getLatest() generation {
+	return slices.MaxFunc(p.Generations, func(a, b generation) int { return cmp.Compare(a.Number, b.Number) })
+}
+
 // compareAge is positive if p is newer than other. The active generation counts first, so that of two
 // concurrent rotations the one that holders already send with prevails.
 func (p policy) compareAge(other policy) int {
@@ -127,22 +138,70 @@ func (p policy) acceptsAuthority(authority []byte) bool {
 	return slices.ContainsFunc(p.Generations, func(accepted generation) bool { return bytes.Equal(accepted.Authority, authority) })
 }
 
-// mergeGrants adds the grants and revocations of other that p lacks, and reports whether there were any.
-func (p *policy) mergeGrants(other policy) (isChanged bool) {
-	p.Grants = slices.Clone(p.Grants)
-	for _, grant := range other.Grants {
+func (p policy) listRevocations() []Grant {
+	return slices.DeleteFunc(slices.Clone(p.Grants), func(grant Grant) bool { return !grant.IsRevoked })
+}
+
+// mergeGrants adds the grants and revocations that p lacks, and reports whether there were any. A host whose
+// revocation is new to p may have received any of its generations.
+func (p *policy) mergeGrants(grants ...Grant) (isChanged bool) {
+	p.Grants, p.Generations = slices.Clone(p.Grants), slices.Clone(p.Generations)
+	for _, grant := range grants {
 		if index := p.findGrant(grant.Name); index < 0 {
-			p.Grants, isChanged = append(p.Grants, grant), true
+			p.Grants = append(p.Grants, grant)
 		} else if grant.IsRevoked && !p.Grants[index].IsRevoked {
-			p.Grants[index].IsRevoked, isChanged = true, true
+			p.Grants[index].IsRevoked = true
+		} else {
+			continue
+		}
+		if isChanged = true; grant.IsRevoked && grant.Role == Host {
+			for index := range p.Generations {
+				p.Generations[index].IsExposed = true
+			}
 		}
 	}
 	return isChanged
 }
 
+// undoes reports whether p lacks a change that previous has.
+func (p policy) undoes(previous policy) bool {
+	required := previous.listRevocations()
+	// The owner takes no grant from a policy of an earlier generation, whose authority may have leaked.
+	if p.getActive().Number == previous.getActive().Number {
+		required = append(required, slices.DeleteFunc(slices.Clone(previous.Grants), Grant.isOwners)...)
+	}
+	return p.compareAge(previous) <= 0 || p.UsesAPITLS != previous.UsesAPITLS && p.APITLSVersion < previous.APITLSVersion || p.mergeGrants(required...)
+}
+
+// Summary says how current a host's policy is. It has no secret.
+type Summary struct {
+	Version          uint64 `json:"version"`
+	ActiveGeneration uint64 `json:"active_generation"`
+	LatestGeneration uint64 `json:"latest_generation"`
+	RevocationCount  int    `json:"revocation_count"`
+	UsesAPITLS       bool   `json:"api_tls"`
+	APITLSVersion    uint64 `json:"api_tls_version"`
+}
+
+// Summarize applies to a host.
+func (c *Credential) Summarize() Summary {
+	p := c.policy
+	return Summary{p.Version, p.getActive().Number, p.getLatest().Number, len(p.listRevocations()), p.UsesAPITLS, p.APITLSVersion}
+}
+
+// CompareAge is positive if s is newer than other.
+func (s Summary) CompareAge(other Summary) int {
+	return cmp.Or(cmp.Compare(s.ActiveGeneration, other.ActiveGeneration), cmp.Compare(s.Version, other.Version))
+}
+
+// CanServeBeside reports whether a node with s can talk to one with newest, and refuses what that one does.
+func (s Summary) CanServeBeside(newest Summary) bool {
+	return s.LatestGeneration >= newest.ActiveGeneration && s.RevocationCount >= newest.RevocationCount && s.UsesAPITLS == newest.UsesAPITLS
+}
+
 // removeSecrets returns the policy for a holder that is not a host.
 func (p policy) removeSecrets() policy {
-	p.Generations, p.Grants = slices.Clone(p.Generations), nil
+	p.Generations, p.Grants = slices.Clone(p.Generations), slices.DeleteFunc(p.listRevocations(), func(grant Grant) bool { return grant.Role != Host })
 	for index := range p.Generations {
 		p.Generations[index].Secret, p.Generations[index].APIAuthority.Key = nil, nil
 	}
@@ -172,8 +231,7 @@ func (c *Credential) ApplyUpdate(update Update) (*Credential, error) {
 	// The key of a legacy authority was discarded, and each of its holders is an operator.
 	case next.Lineage != c.policy.Lineage || c.holder.Role != legacyRole && !update.Policy.isSignedBy(c.policy.getActive().Authority):
 		return nil, errors.New("the policy is not signed by the host's certificate authority")
-	// The owner takes no grant from a policy of an earlier generation, whose authority may have leaked.
-	case next.compareAge(c.policy) <= 0 || next.getActive().Number == c.policy.getActive().Number && next.mergeGrants(c.policy):
+	case next.undoes(c.policy):
 		return nil, fmt.Errorf("the host has policy version %d, and got version %d: %w", c.policy.Version, next.Version, ErrOutdated)
 	}
 	if update.Identity.Certificate == nil {

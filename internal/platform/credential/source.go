@@ -67,13 +67,14 @@ func (s *Source) Read() (*Credential, error) {
 	return parsed, nil
 }
 
-// mergeUpdate returns the newer policy. It prefers the installed certificate, which may name another holder than the update's.
+// mergeUpdate returns the newer policy. It prefers the installed certificate, which may name another holder than the
+// update's, unless that holder is revoked: a node keeps the path with which it started, also once its agent has another.
 func mergeUpdate(installed *Credential, encodedUpdate []byte) (*Credential, error) {
 	update, err := Parse(encodedUpdate)
 	switch {
 	case err != nil || !update.IsNewer(installed):
 		return installed, err
-	case update.HasSameAuthority(installed):
+	case update.HasSameAuthority(installed) && !update.isRevoked[installed.holder.Name]:
 		return newCredential(installed.identity, update.contents)
 	}
 	return update, nil

@@ -57,19 +57,22 @@ func (c *Credential) newTLSConfig() *tls.Config {
 	}
 }
 
-// UpdateTLSConfig is the owner's ClientTLSConfig for sending an Update. It also reaches hosts that have missed rotations.
-func (c *Credential) UpdateTLSConfig() *tls.Config {
+// AgentTLSConfig is the ClientTLSConfig for the agent at address. The owner's also reaches it if it has missed
+// rotations: through the authorities that are retained for it and, if hostsAreUnknown, those that RetainAuthorities has not restricted yet.
+func (c *Credential) AgentTLSConfig(address string, hostsAreUnknown bool) *tls.Config {
 	config := c.ClientTLSConfig()
-	config.RootCAs = c.authorities.Clone()
 	for _, held := range c.contents.Authorities {
-		config.RootCAs.AddCert(requireValue(x509.ParseCertificate(held.Certificate)))
-		config.Certificates = append(config.Certificates, requireValue(held.Owner.parse()))
+		if c.policy.acceptsAuthority(held.Certificate) || held.isTrustedAt(address) || hostsAreUnknown && held.OutdatedHosts == nil {
+			config.RootCAs = config.RootCAs.Clone()
+			config.RootCAs.AddCert(requireValue(x509.ParseCertificate(held.Certificate)))
+			config.Certificates = append(config.Certificates, requireValue(held.Owner.parse()))
+		}
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if holder := ReadHolder(state.PeerCertificates[0]); c.isRevoked[holder.Name] {
 			return fmt.Errorf("the host's credential %q is refused: %w", holder.Name, ErrRevoked)
 		}
-		return nil
+		return nil // Only a host's certificate has hostDNSName.
 	}
 	return config
 }

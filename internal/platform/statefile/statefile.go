@@ -112,14 +112,22 @@ func WriteUnsynced(files vfs.FileSystem, path string, data []byte) error {
 
 // ReadSecret reads the file at path, unless its mode gives other users access.
 func ReadSecret(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := CheckPrivate(path); err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); info.Mode().IsRegular() && mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s holds a secret, but its mode %04o gives other users access: run 'chmod 600 %s'", path, mode, path)
-	}
 	return os.ReadFile(path)
+}
+
+// CheckPrivate fails if other users can access the file at path, which holds a secret.
+func CheckPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if mode := info.Mode().Perm(); info.Mode().IsRegular() && mode&0o077 != 0 {
+		return fmt.Errorf("%s holds a secret, but its mode %04o gives other users access: run 'chmod 600 %s'", path, mode, path)
+	}
+	return nil
 }
 
 // Exists reports whether there is a file or a directory at path.

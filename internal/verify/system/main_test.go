@@ -56,7 +56,15 @@ func runWorld(t *testing.T, seed uint64, runEpisodes func(*world)) *violation {
 }
 
 // runWorldWithLayout is runWorld, with changeLayout applied to the drawn layout. It must not change hostCount or linkDelay.
-func runWorldWithLayout(t *testing.T, seed uint64, changeLayout func(*layout), runEpisodes func(*world)) (found *violation) {
+func runWorldWithLayout(t *testing.T, seed uint64, changeLayout func(*layout), runEpisodes func(*world)) *violation {
+	return runEmptyWorld(t, seed, func(w *world) {
+		changeLayout(&w.layout)
+		w.run(runEpisodes)
+	})
+}
+
+// runEmptyWorld calls run on machines without a network, and returns the first violation.
+func runEmptyWorld(t *testing.T, seed uint64, run func(*world)) (found *violation) {
 	directory, err := os.MkdirTemp("", fmt.Sprintf("system-%d-", seed))
 	require.NoError(t, err)
 	var tickCount atomic.Uint64
@@ -66,8 +74,8 @@ func runWorldWithLayout(t *testing.T, seed uint64, changeLayout func(*layout), r
 		defer ignoreLeakedGoroutines()
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, directory, &tickCount)
-			changeLayout(&w.layout)
-			w.run(runEpisodes)
+			run(w)
+			w.stopMachines()
 			found, summary = w.violation, w.summarize()
 		})
 	}()

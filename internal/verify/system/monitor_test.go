@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/process"
 )
@@ -73,6 +74,9 @@ func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool
 
 // checkExitIsJustified fails if a node has exited with err in an episode without a fault of a disk, or for lack of space after it has loaded its state.
 func (w *world) checkExitIsJustified(config nodeconfig.Config, hasStarted bool, err error) {
+	if errors.Is(err, node.ErrAPISchemeChanged) { // TestAccessSeeds checks the scheme.
+		return
+	}
 	w.runLocked(func() {
 		if _, isDamaged := w.blocks.damaged[config.DataDirectory]; !isDamaged && !w.episode.hasDiskFault && w.episode.destroyedDiskCount == 0 {
 			w.failLocked("resume", "%s has exited on a working disk: %v", config.Name, err)

@@ -264,6 +264,9 @@ func (w *world) run(runEpisodes func(*world)) {
 		runEpisodes(w)
 		w.checkDeletion()
 	}
+}
+
+func (w *world) stopMachines() {
 	w.cancel()
 	for _, target := range readLocked(w, func() []*computer { return w.computers }) {
 		for _, running := range target.ListProcesses() {
