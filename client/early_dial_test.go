@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,7 +53,7 @@ func formatErrorResponse(statusCode int, code string) string {
 
 // The first connection after a recovery learns that the chain was replaced, and only the second takes transfers.
 func TestPoolConnectsTwiceWithinASecondOfARecovery(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runOnOneThread(t, func(t *testing.T) {
 		servingAt := time.Now().Add(10*time.Second + 10*time.Millisecond)
 		pool := openScriptedPool(t, 1, func(request *http.Request) string {
 			switch {
@@ -84,7 +85,7 @@ func TestPoolBoundsItsConnectionsDuringAnOutage(t *testing.T) {
 		"no transfer": {http.StatusServiceUnavailable, false, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runOnOneThread(t, func(t *testing.T) {
 				var requestCount atomic.Int64
 				pool := openScriptedPool(t, endpointCount, func(*http.Request) string {
 					requestCount.Add(1)
@@ -98,4 +99,11 @@ func TestPoolBoundsItsConnectionsDuringAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runOnOneThread is synctest.Test for a test that is not parallel. The race detector of Go 1.26 crashes if two
+// threads run timers of one bubble at once (https://go.dev/issue/78156).
+func runOnOneThread(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
 }
