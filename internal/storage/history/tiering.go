@@ -498,6 +498,7 @@ func (r *tieringRound) dropSegments() error {
 				return err
 			}
 		}
+		r.classifyStubs() // The new stubs are proven before the segment goes.
 		if err := r.removeIfVerified(expired, stubless); err != nil || len(stubless) > 0 {
 			return err
 		}
@@ -511,7 +512,6 @@ func (r *tieringRound) removeIfVerified(expired *segment, verified []interval.Ra
 	defer r.maintenanceMutex.Unlock()
 	for _, stub := range *r.stubs.Load() {
 		if r.verifiedKeys[stub.object.Key] && !stub.hasWithheld() && stub.damage.Load() == nil {
-			r.classifyStub(stub)
 			verified = append(verified, stub.getRange())
 		}
 	}
