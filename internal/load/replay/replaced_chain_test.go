@@ -104,6 +104,7 @@ func (d *paymentDays) replayNextDay() {
 	}
 	stem := writeTrace(d.t, export)
 	require.NoError(d.t, customers.Update(d.t.Context(), d.directory, func(mapping *customers.Mapping) error {
+		mapping.AccountCount = dayAccountCount
 		_, err := trace.Import(d.t.Context(), trace.ImportOptions{ExportPath: stem, TracePath: stem + ".trace", BalancesPath: stem + ".balances", Decimals: new(2)}, mapping)
 		return err
 	}))
