@@ -16,6 +16,11 @@ func (e *Executor) BeginCommand(ctx context.Context) (_ context.Context, endComm
 		return ctx, nil, err
 	}
 	e.withdrawOrphanedAnnouncements(ctx)
+	return e.BeginRestoration(ctx)
+}
+
+// BeginRestoration is BeginCommand for a restore, which also runs before its chain is installed.
+func (e *Executor) BeginRestoration(ctx context.Context) (_ context.Context, endCommand func(), err error) {
 	return e.RegisterCommand(ctx, func(table *reservation.Table, _ *reservation.Command) error {
 		if down := table.FindCommand(func(other *reservation.Command) bool { return other.StopsNetwork }); down != nil {
 			return fmt.Errorf("%w by %s", spec.ErrNetworkStopped, down.Description)

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/preload"
 	"rowena.example/snownet/internal/operator/recovery"
 	"rowena.example/snownet/internal/operator/spec"
@@ -39,11 +40,30 @@ type RestoreOptions struct {
 }
 
 // Restore creates and starts a network that continues the chain of a backup, in a directory without a network.
-// It first reads the whole backup, and creates nothing if any of it is damaged. It finishes an interrupted call.
+// It first reads the whole backup, and creates nothing if any of it is damaged. It finishes an interrupted call,
+// unless clients have used that call's network. Down cancels it once the network exists.
 func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.Bucket, options RestoreOptions) (*Report, error) {
 	interrupted, err := network.FindRestoration()
 	if err != nil {
 		return nil, err
+	}
+	var endCommand func()
+	defer func() {
+		if endCommand != nil {
+			endCommand()
+		}
+	}()
+	registerCommand := func() (err error) {
+		if endCommand != nil {
+			return network.CheckNotCanceled(ctx)
+		}
+		ctx, endCommand, err = network.BeginRestoration(ctx)
+		return err
+	}
+	if interrupted != nil {
+		if err := registerCommand(); err != nil {
+			return nil, err
+		}
 	}
 	c, origin, err := loadChosenBackup(ctx, network, bucket, options.Height, interrupted)
 	if err != nil {
@@ -64,7 +84,7 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if options.Up.Origin = origin; origin.UsesAPITLS {
 		options.Up.UsesAPITLS = cmp.Or(options.Up.UsesAPITLS, new(true))
 	}
-	if err := cluster.Create(ctx, network, options.Up); err != nil {
+	if err := cluster.CreateCancelably(ctx, network, options.Up, registerCommand); err != nil {
 		return nil, err
 	}
 	origin.Accounts = nil // Their file is written, and the nodes need the memory.
@@ -78,10 +98,31 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 		return nil, err
 	}
 	debug.FreeOSMemory()
-	if _, err := cluster.Up(ctx, network, options.Up); err != nil {
+	started, err := cluster.Up(ctx, network, options.Up)
+	if err == nil && interrupted != nil && interrupted.IsInstalled {
+		err = c.checkLedgerIsUnchanged(ctx, network, started.AcceptedHeight)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return c.buildReport(), network.EndRestoration()
+}
+
+// checkLedgerIsUnchanged fails, and ends the restoration, if a block above the backup and up to lastHeight has a transfer.
+func (c *contents) checkLedgerIsUnchanged(ctx context.Context, network *apply.Executor, lastHeight uint64) error {
+	ledger, err := ledgerclient.New(network)
+	if err != nil {
+		return err
+	}
+	for block, err := range ledger.StreamBlocks(ctx, c.Head.Height+1, lastHeight) {
+		if err != nil && !errors.Is(err, ledgerclient.ErrPruned) {
+			return err
+		} else if err != nil || len(block.Transfers) > 0 {
+			return errors.Join(fmt.Errorf("nothing was restored: an interrupted command had restored the backup at height %d, and its network, which is running now, "+
+				"has been used since. To roll it back, run 'snownet down --delete' and then 'snownet restore'", c.Head.Height), network.EndRestoration())
+		}
+	}
+	return nil
 }
 
 // loadChosenBackup loads the backup at height. For height 0 that is the one of an interrupted restore, or else the highest.
@@ -178,7 +219,7 @@ func (c *contents) installChain(ctx context.Context, network *apply.Executor, bu
 	slices.Reverse(added)
 	_, err = preload.FillNetwork(ctx, network, func(ctx context.Context, sourceHost host.Host, sourceName string) (preload.Staged, error) {
 		network.ReportProgress("copying %s of blocks to %s", humanize.IBytes(uint64(c.sumBlockBytes())), sourceName)
-		return c.sendChain(ctx, sourceHost, sourceName, encodedState, added)
+		return c.sendChain(ctx, network, sourceHost, sourceName, encodedState, added)
 	}, func() error { return network.RecordChainInstalled(*restoration) })
 	return err
 }

@@ -32,7 +32,12 @@ const creationLockName = "creation.lock"
 // Create makes the network's genesis and the files of its nodes, without starting them. On an
 // existing network it checks that options agree with it, and finishes an interrupted creation.
 func Create(ctx context.Context, network *apply.Executor, options UpOptions) error {
-	_, err := ensureNetwork(ctx, network, options, func() error { return nil })
+	return CreateCancelably(ctx, network, options, func() error { return nil })
+}
+
+// CreateCancelably is Create. It calls registerCommand as ensureNetwork does, so that Down can cancel the caller.
+func CreateCancelably(ctx context.Context, network *apply.Executor, options UpOptions, registerCommand func() error) error {
+	_, err := ensureNetwork(ctx, network, options, registerCommand)
 	return err
 }
 

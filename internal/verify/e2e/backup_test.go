@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/backup"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
@@ -192,6 +193,43 @@ func TestInterruptedRestoreIsFinishedByTheSameCommand(t *testing.T) {
 	account, err := restored.getClient("n2").GetAccount(restored.ctx, 2)
 	require.NoError(t, err)
 	require.EqualValues(t, cluster.DefaultBalance+3, account.Balance)
+}
+
+func TestDownCancelsARestoreWhoseRepetitionNoticesTransfers(t *testing.T) {
+	t.Parallel()
+	original, location := startNetwork(t, 1, shortSchedule), t.TempDir()
+	original.runCommand("backup %s", location)
+
+	// The lock of the installation makes the first command fail, and that of the creation makes the second wait.
+	restored := newNetwork(t)
+	restored.runCommand("init")
+	require.NoError(t, os.MkdirAll(filepath.Join(restored.directory, "genesis"), 0o700))
+	lock, err := vfs.OS{}.Lock(filepath.Join(restored.directory, "genesis", "generate.lock"))
+	require.NoError(t, err)
+	restored.startCommand("restore %s --nodes 1", location).expectExit(1, vfs.ErrLocked.Error())
+	require.NoError(t, lock.Close())
+	lock, err = vfs.OS{}.Lock(filepath.Join(restored.directory, "creation.lock"))
+	require.NoError(t, err)
+	canceled := restored.startCommand("restore %s --nodes 1", location)
+	restored.waitUntil(canceled.checkHasBegun(restored.directory))
+	restored.runCommand("down")
+	require.NoError(t, lock.Close())
+	canceled.expectExit(1, spec.ErrNetworkStopped.Error())
+	require.Empty(t, restored.listProcesses())
+
+	// A restore that is interrupted while its nodes start leaves this record.
+	recordPath := filepath.Join(restored.directory, "genesis", "restoration.json")
+	record, err := statefile.ReadJSON[spec.Restoration](recordPath)
+	require.NoError(t, err)
+	record.IsInstalled = true
+	for range 2 {
+		restored.runCommand("restore %s --nodes 1", location)
+		require.NoError(t, statefile.WriteJSON(vfs.OS{}, recordPath, record))
+	}
+	restored.runCommand("transfer --from 1 --to 2 --amount 3")
+	restored.runCommand("down")
+	restored.startCommand("restore %s --nodes 1", location).expectExit(1, "nothing was restored")
+	restored.startCommand("restore %s --nodes 1", location).expectExit(1, "already holds a network")
 }
 
 // For some seconds after it was cut off, a node still reports that it serves.
