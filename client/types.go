@@ -181,6 +181,7 @@ type Status struct {
 	ArchiveSet        *ArchiveSet    `json:"archive_set,omitempty" doc:"Absent until the node has loaded its state."`
 	UncheckedRanges   []HeightRange  `json:"unchecked_ranges,omitempty" doc:"The heights of history_ranges whose outcomes the node has not proven, and does not serve."`
 	WithheldRanges    []HeightRange  `json:"withheld_ranges,omitempty" doc:"The heights of stored blocks that are not proven to be on the node's chain. The node neither serves nor prunes them."`
+	UnrecordedRanges  []HeightRange  `json:"unrecorded_ranges,omitempty" doc:"The heights of stored blocks from before the format switch whose IDs the chain has not recorded yet."`
 	IndexedRanges     []HeightRange  `json:"indexed_ranges,omitempty" doc:"The heights that this archive node's index of accounts and nonces covers."`
 	TieredRanges      []HeightRange  `json:"tiered_ranges,omitempty" doc:"The heights of history_ranges that the node reads from its history stores."`
 	UnprovenRanges    []HeightRange  `json:"unproven_ranges,omitempty" doc:"The heights that the node's disk lacks, and that a history store may hold but is not proven to. They count neither as a copy nor as lost."`

@@ -58,7 +58,7 @@ func (d *driver) recordBaseSpans(ctx context.Context) error {
 		view := s.syncClient.GetChainView()
 		var adopted []interval.Range
 		if heights := s.adoptedHeights.Swap(nil); heights != nil {
-			adopted = interval.Intersect([]interval.Range{*heights}, stored.ListWithheldRanges())
+			adopted = interval.Intersect([]interval.Range{*heights}, stored.ListUnrecordedRanges())
 		}
 		switch {
 		case view.Format == chain.Format0:
@@ -73,8 +73,9 @@ func (d *driver) recordBaseSpans(ctx context.Context) error {
 	return nil
 }
 
-// addWithheldStatus reports the stored blocks up to headHeight that the node cannot prove.
+// addWithheldStatus reports the stored blocks up to headHeight that the node cannot prove, and those that its peers may be unable to.
 func (n *Node) addWithheldStatus(status *client.Status, headHeight uint64) {
+	status.UnrecordedRanges = convertRanges(n.storage.History.ListUnrecordedRanges())
 	withheld := interval.Intersect(n.storage.History.ListWithheldRanges(), []interval.Range{{First: 1, Last: headHeight}})
 	if status.WithheldRanges = convertRanges(withheld); len(withheld) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the node withholds its blocks at heights %d to %d (such ranges in all: %d), because nothing proves them to be on its chain; "+

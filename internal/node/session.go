@@ -37,7 +37,7 @@ type session struct {
 	handOver      *handOver
 	// hasTriedBackfill is set once the first attempt to fill the history's gaps has ended.
 	hasTriedBackfill atomic.Bool
-	// adoptedHeights is the operator's pending request to adopt withheld blocks.
+	// adoptedHeights is the operator's pending request to adopt stored blocks.
 	adoptedHeights atomic.Pointer[interval.Range]
 	// loader is set before the first driver.
 	loader *stateLoader

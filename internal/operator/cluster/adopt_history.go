@@ -15,8 +15,8 @@ import (
 	"rowena.example/snownet/internal/platform/interval"
 )
 
-// AdoptHistory makes the chain record the IDs of the blocks at heights that the named node withholds. It
-// returns once the node serves them, and fails if it makes no progress for archiveChangeTimeout. An archive node
+// AdoptHistory makes the chain record the IDs of the blocks at heights that the named node stores. It returns once the
+// chain has them and the node serves them, and fails if it makes no progress for archiveChangeTimeout. An archive node
 // stands in for a drained one.
 func AdoptHistory(ctx context.Context, network *apply.Executor, name string, heights client.HeightRange) error {
 	requested := inventory.Heights{heights}
@@ -33,7 +33,8 @@ func AdoptHistory(ctx context.Context, network *apply.Executor, name string, hei
 		if current.Nodes = current.Filter(func(status inventory.NodeStatus) bool { return status.Name == name && status.IsServing() }); len(current.Nodes) == 0 {
 			return fmt.Errorf("no serving or drained node is called %s", name)
 		}
-		withheld := requested.Intersect(current.Nodes[0].Detail.WithheldRanges)
+		// A node serves the blocks that it proved before it lost a later one, but its peers and a backup need the record.
+		withheld := requested.Intersect(inventory.NewHeights(slices.Concat(current.Nodes[0].Detail.WithheldRanges, current.Nodes[0].Detail.UnrecordedRanges)))
 		switch {
 		case len(withheld) == 0 && slices.Equal(requested.Subtract(current.Nodes[0].ListHeldHeights()), requested):
 			return fmt.Errorf("%s stores no block at heights %s", name, requested)
@@ -42,7 +43,7 @@ func AdoptHistory(ctx context.Context, network *apply.Executor, name string, hei
 		case !slices.Equal(withheld, previous):
 			previous, progressAt = withheld, time.Now()
 		case time.Since(progressAt) > archiveChangeTimeout:
-			return fmt.Errorf("%s still withholds heights %s: only blocks whose span has no hash on the chain can be adopted; start a node that has their ID lists. If none is left, run 'snownet discard --force %[2]s'", name, withheld)
+			return fmt.Errorf("%s still has no proof of heights %s: only blocks whose span has no hash on the chain can be adopted; start a node that has their ID lists. If none is left, run 'snownet discard --force %[2]s'", name, withheld)
 		}
 		err = submitArchiveChanges(ctx, network, current, []client.ArchiveChange{{Kind: client.AdoptHistory, Heights: heights}})
 		if client.HasCode(err, client.CodeForbidden) || !clock.Sleep(ctx, archiveChangeInterval) {

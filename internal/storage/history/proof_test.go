@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -178,6 +179,23 @@ func TestBlocksBelowALostBaseBlockNeedAdoption(t *testing.T) {
 		recordSpans(blockHistory.ListWithheldRanges())
 		storetest.RequireRanges(t, blockHistory, interval.Range{First: 1, Last: 11}, interval.Range{First: 14, Last: 40})
 		require.Zero(t, blockHistory.FindAncestorID(12))
+	})
+}
+
+func TestBlocksThatWereProvenBeforeAGapCanBeAdopted(t *testing.T) {
+	own := buildSwitchedChain(40, 30)
+	useMixedHistory(t, own, [][]chain.ExecutedBlock{own[1:12], own[12:14], own[14:]}, func(blockHistory *history.History, files vfs.FileSystem) {
+		require.NoError(t, errors.Join(files.Remove(blockHistory.FindSegment(12).GetPath()), blockHistory.UnlistDeleted()))
+		recordSpans := func(adopted []interval.Range) {
+			for record := blockHistory.DeriveSpanRecord(adopted); record != nil; record = blockHistory.DeriveSpanRecord(adopted) {
+				blockHistory.AdvanceAccumulator(blockHistory.GetAccumulator().RecordSpans(record))
+			}
+		}
+		recordSpans(nil)
+		require.Empty(t, blockHistory.ListWithheldRanges())
+		require.True(t, interval.Contains(blockHistory.ListUnrecordedRanges(), 11))
+		recordSpans(blockHistory.ListUnrecordedRanges())
+		require.Empty(t, blockHistory.GetAccumulator().ListUnrecordedSpans())
 	})
 }
 

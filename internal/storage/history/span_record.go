@@ -12,7 +12,7 @@ import (
 // from the base prove, or nil if there is none.
 //
 // A recorded hash is final, so a span with a missing or withheld block is left to a node that has them all,
-// unless it overlaps adopted. The operator vouches for the withheld blocks at those heights.
+// unless it overlaps adopted. The operator vouches for the stored blocks at those heights.
 func (h *History) DeriveSpanRecord(adopted []interval.Range) *chain.SpanRecord {
 	accumulator, proven := h.accumulator.Load(), h.ListRanges()
 	record := &chain.SpanRecord{BaseID: accumulator.GetBase().BlockID}
@@ -37,4 +37,15 @@ func (h *History) DeriveSpanRecord(adopted []interval.Range) *chain.SpanRecord {
 		return nil
 	}
 	return record
+}
+
+// ListUnrecordedRanges returns the stored heights, proven or not, whose base span has no hash, in ascending order.
+func (h *History) ListUnrecordedRanges() []interval.Range {
+	var spans []interval.Range
+	if accumulator := h.accumulator.Load(); accumulator != nil {
+		for _, span := range accumulator.ListUnrecordedSpans() {
+			spans = append(spans, interval.Range{First: span.First, Last: span.Last})
+		}
+	}
+	return interval.Intersect(interval.Merge(spans), h.listStoredRanges())
 }
