@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -23,8 +24,11 @@ const memberIntervalPerPeer = 10 * time.Millisecond
 
 // openLineage reads the node's lineage.Record and lineage.Verdict, and replaces a retired key.
 func (n *Node) openLineage(markDirectory string) (err error) {
-	if n.epochs, err = lineage.Open(n.stateFiles, markDirectory, n.config.Name, n.config.GenesisHash); err != nil {
+	if n.epochs, err = lineage.Open(n.stateFiles, markDirectory, n.config.Name, n.config.GenesisHash); storage.IsDamage(err) {
 		n.logger.Warn("ignoring the stored record of epochs and keys", "error", err)
+	} else if err != nil { // The node would overwrite an intact record, and could then vote in an epoch that has ended.
+		err, n.storage = errors.Join(fmt.Errorf("read the record of epochs and keys: %w", err), n.storage.Close()), nil
+		return err
 	}
 	n.reportVerdict(lineage.ReadVerdict(n.config.DataDirectory))
 	if key := n.storage.GetIdentity(); n.epochs.IsRetired(key) {

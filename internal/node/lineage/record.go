@@ -2,8 +2,10 @@ package lineage
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"reflect"
@@ -16,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 )
 
 // maxRetiredKeys bounds Record.RetiredKeys. The oldest is dropped.
@@ -45,20 +48,55 @@ type File struct {
 	path       string
 	writeMutex sync.Mutex
 	record     atomic.Pointer[Record]
+	// lacksChecksum makes the next update write the file. writeMutex guards it.
+	lacksChecksum bool
 }
 
 // Open reads the Record of a node. With an error it returns a usable File whose Record is empty.
+// Only a *storage.DamageError shows that the Record is lost.
 // Nodes of several networks may share markDirectory.
 func Open(files vfs.FileSystem, markDirectory, nodeName string, genesisHash chain.Hash) (*File, error) {
 	file := &File{files: files, path: filepath.Join(markDirectory, fmt.Sprintf("%s-%.16s.json", nodeName, genesisHash))}
-	record, err := statefile.ReadJSON[Record](file.path)
-	if err != nil {
-		record = Record{}
+	data, err := storage.ReadRequiredFile(vfs.OS{}, file.path)
+	var stored storedRecord
+	if err == nil {
+		if stored, err = decodeRecord(data); err != nil {
+			stored, err = storedRecord{}, &storage.DamageError{Path: file.path, Reason: err.Error()}
+		}
 	}
-	if file.record.Store(&record); errors.Is(err, fs.ErrNotExist) {
+	file.lacksChecksum = err == nil && stored.Checksum == nil
+	if file.record.Store(&stored.Record); errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	}
 	return file, err
+}
+
+// storedRecord is the file's contents. Checksum is nil if a release that has none wrote the file.
+type storedRecord struct {
+	Record
+	Checksum *uint32 `json:"checksum,omitempty"`
+}
+
+// computeChecksum covers the compact JSON of every other field in data, also of one that this release does not know.
+func computeChecksum(data []byte) (uint32, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return 0, err
+	}
+	delete(fields, "checksum")
+	compact, err := json.Marshal(fields)
+	return crc32.ChecksumIEEE(compact), err
+}
+
+func decodeRecord(data []byte) (stored storedRecord, err error) {
+	if err := json.Unmarshal(data, &stored); err != nil || stored.Checksum == nil {
+		return stored, err
+	}
+	checksum, err := computeChecksum(data)
+	if err == nil && checksum != *stored.Checksum {
+		err = fmt.Errorf("its checksum is %d, expected %d", checksum, *stored.Checksum)
+	}
+	return stored, err
 }
 
 // GetRecord returns the Record, whose slices the caller must not modify.
@@ -103,12 +141,17 @@ func (f *File) updateRecord(change func(*Record)) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	record := f.GetRecord()
-	if change(&record); reflect.DeepEqual(record, f.GetRecord()) {
+	if change(&record); reflect.DeepEqual(record, f.GetRecord()) && !f.lacksChecksum {
 		return nil
 	}
-	if err := statefile.WriteJSON(f.files, f.path, record); err != nil {
+	data, encodingErr := json.Marshal(record)
+	checksum, checksumErr := computeChecksum(data)
+	if err := cmp.Or(encodingErr, checksumErr); err != nil {
+		return err
+	} else if err := statefile.WriteJSON(f.files, f.path, storedRecord{record, &checksum}); err != nil {
 		return err
 	}
+	f.lacksChecksum = false
 	f.record.Store(&record)
 	return nil
 }

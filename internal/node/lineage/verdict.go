@@ -3,6 +3,7 @@ package lineage
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"rowena.example/snownet/internal/chain"
@@ -36,7 +37,12 @@ type Verdict struct {
 
 // ReadVerdict returns nil if dataDirectory has no Verdict. An unreadable file counts as one.
 func ReadVerdict(dataDirectory string) *Verdict {
-	verdict, err := statefile.ReadJSON[Verdict](filepath.Join(dataDirectory, verdictFileName))
+	path := filepath.Join(dataDirectory, verdictFileName)
+	verdict, err := statefile.ReadJSON[Verdict](path)
+	if err != nil { // An open can fail before it looks for the file, as when the process has no free descriptor.
+		_, statErr := os.Stat(path)
+		err = errors.Join(err, statErr)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -27,6 +29,8 @@ const (
 	minFreeIndexBytes = 256 << 20
 	// minFreeTieredIndexBytes replaces it while the stores accept objects, since each run then lets larger segments go.
 	minFreeTieredIndexBytes = 32 << 20
+	// An index has a bad sector if I/O errors recur for unreadableIndexTimeout, each within unreadableIndexWindow of the last.
+	unreadableIndexTimeout, unreadableIndexWindow = time.Minute, time.Hour
 )
 
 // indexState is the index of an archive. Only UpdateIndex changes it.
@@ -37,6 +41,8 @@ type indexState struct {
 	// proven is opened, once its blocks are proven.
 	proven atomic.Pointer[provenIndex]
 	run    index.Run
+	// firstUnreadableAt and lastUnreadableAt bound the latest series of I/O errors.
+	firstUnreadableAt, lastUnreadableAt time.Time
 }
 
 // provenIndex is an index whose blocks were ancestors of the head in one generation.
@@ -73,10 +79,8 @@ func (h *History) OpenIndex() (err error) {
 		return h.deleteIndex()
 	}
 	if state.opened != nil {
-		if failure := state.opened.GetFailure(); storage.IsDiskFull(failure) {
-			return errors.Join(failure, h.closeIndex())
-		} else if failure != nil {
-			return errors.Join(failure, h.deleteIndex())
+		if failure := state.opened.GetFailure(); failure != nil {
+			return h.handleIndexFailure(failure)
 		}
 	}
 	accumulator := h.GetAccumulator()
@@ -84,10 +88,8 @@ func (h *History) OpenIndex() (err error) {
 		return nil
 	}
 	if state.opened == nil {
-		if state.opened, err = index.Open(h.files, state.directory); storage.IsDiskFull(err) {
-			return err
-		} else if err != nil {
-			return errors.Join(err, h.deleteIndex())
+		if state.opened, err = index.Open(h.files, state.directory); err != nil {
+			return h.handleIndexFailure(err)
 		}
 	}
 	for _, covered := range state.opened.ListCoverage() {
@@ -102,6 +104,24 @@ func (h *History) OpenIndex() (err error) {
 	return nil
 }
 
+// handleIndexFailure closes the index, and deletes it only if its contents are at fault, since a rebuild may have to download
+// the whole history. A system call's error says nothing about them, unless a file is missing or stays unreadable.
+func (h *History) handleIndexFailure(failure error) error {
+	state := &h.indexing
+	_, isSystemError := errors.AsType[syscall.Errno](failure)
+	isDamaged := !isSystemError || errors.Is(failure, fs.ErrNotExist)
+	if storage.IsUnreadable(failure) {
+		if time.Since(state.lastUnreadableAt) > unreadableIndexWindow {
+			state.firstUnreadableAt = time.Now()
+		}
+		state.lastUnreadableAt, isDamaged = time.Now(), time.Since(state.firstUnreadableAt) >= unreadableIndexTimeout
+	}
+	if isDamaged {
+		return errors.Join(failure, h.deleteIndex())
+	}
+	return errors.Join(failure, h.closeIndex())
+}
+
 func (h *History) closeIndex() (err error) {
 	if h.indexing.proven.Store(nil); h.indexing.opened != nil {
 		err, h.indexing.opened = h.indexing.opened.Close(), nil
@@ -111,6 +131,7 @@ func (h *History) closeIndex() (err error) {
 
 func (h *History) deleteIndex() error {
 	_ = h.closeIndex() // Its files are deleted next.
+	h.indexing.lastUnreadableAt = time.Time{}
 	return index.Delete(h.files, h.indexing.directory)
 }
 

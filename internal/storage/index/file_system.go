@@ -1,7 +1,9 @@
 package index
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -50,7 +52,32 @@ func (f fileSystem) openDiscardedLog(path string) (pebblevfs.File, error) {
 }
 
 func (f fileSystem) Open(path string, _ ...pebblevfs.OpenOption) (pebblevfs.File, error) {
-	return f.openFile(path, vfs.ReadOnly)
+	opened, err := f.openFile(path, vfs.ReadOnly)
+	if err != nil || filepath.Ext(path) != ".sst" {
+		return opened, err
+	} else if err := checkTableFormat(opened.(*file).File, path); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+// A table ends with tableFormat(4), in little-endian order, and a magic number(8).
+const tableFormat, tableFormatOffset = 5, 12
+
+// checkTableFormat verifies the only field of a table that no checksum covers. With another value, Pebble
+// would misread the table and panic, also in a compaction's goroutine.
+func checkTableFormat(table vfs.File, path string) error {
+	size, err := table.GetSize()
+	if err != nil {
+		return err
+	}
+	offset := max(0, size-tableFormatOffset)
+	encoded := make([]byte, 4)
+	_, err = table.ReadAt(encoded, offset)
+	if format := binary.LittleEndian.Uint32(encoded); err == nil && format != tableFormat {
+		return &storage.DamageError{Path: path, Offset: offset, Reason: fmt.Sprintf("the table has format %d, expected %d", format, tableFormat)}
+	}
+	return err
 }
 
 func (f fileSystem) OpenDir(path string) (pebblevfs.File, error) {

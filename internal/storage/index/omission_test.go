@@ -81,3 +81,20 @@ func TestIndexOfAnotherFormatIsRefused(t *testing.T) {
 	_, err = Open(files, testDirectory)
 	require.ErrorContains(t, err, "it has format")
 }
+
+func TestTableWithAFlippedFormatIsRefused(t *testing.T) {
+	random, original := rand.New(rand.NewPCG(5, 1)), vfs.NewMemory()
+	writeIndex(t, original, buildModel(random, 1).runs)
+	entries, err := original.ListFiles(testDirectory)
+	require.NoError(t, err)
+	path := filepath.Join(testDirectory, entries[slices.IndexFunc(entries, func(entry vfs.Entry) bool { return filepath.Ext(entry.Name) == ".sst" })].Name)
+	for bit := range 8 {
+		files := original.CutPower(random, 1)
+		table, err := vfs.ReadFile(files, path)
+		require.NoError(t, err)
+		table[len(table)-12] ^= 1 << bit
+		require.NoError(t, vfs.WriteAtomically(files, path, table))
+		_, err = Open(files, testDirectory)
+		require.Error(t, err, "bit %d", bit)
+	}
+}
