@@ -41,6 +41,10 @@ type testChain struct {
 
 // newTestChain returns a chain that enters epoch 1 at forkHeight, or never if that is 0.
 func newTestChain(height, forkHeight uint64) *testChain {
+	return newChainWithSnapshotSize(height, forkHeight, testSnapshotChunks*chain.SnapshotChunkSize-1)
+}
+
+func newChainWithSnapshotSize(height, forkHeight uint64, snapshotBytes int) *testChain {
 	c := &testChain{blocks: []chain.ExecutedBlock{{Block: &chain.Block{ID: chain.Hash{1}}}}, snapshots: map[uint64][]byte{}}
 	for next := uint64(1); next <= height; next++ {
 		header := chain.Header{Format: chain.Format1, Rules: chain.Rules2, Height: next, Parent: c.blocks[next-1].ID, OutcomesHash: chain.HashOutcomes([]chain.Outcome{chain.Accepted})}
@@ -53,7 +57,7 @@ func newTestChain(height, forkHeight uint64) *testChain {
 		block := chain.NewBlock(header, nil, []chain.Transfer{{Payment: chain.Payment{Nonce: next}}})
 		c.blocks = append(c.blocks, chain.ExecutedBlock{Block: block, Outcomes: []chain.Outcome{chain.Accepted}})
 		if testParameters.IsSnapshotHeight(next) {
-			c.snapshots[next] = make([]byte, testSnapshotChunks*chain.SnapshotChunkSize-1)
+			c.snapshots[next] = make([]byte, snapshotBytes)
 			_, _ = rand.NewChaCha8(block.ID).Read(c.snapshots[next][1:])
 		}
 	}

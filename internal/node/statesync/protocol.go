@@ -75,6 +75,9 @@ type summary struct {
 	Expired   []interval.Range `json:"expired,omitempty"`
 	Snapshots []uint64         `json:"snapshots"`
 	IsArchive bool             `json:"is_archive,omitempty"`
+	// SnapshotBytes is the size of the newest of Snapshots, and BlockBytes that of the stored blocks above the head in the request.
+	SnapshotBytes int64 `json:"snapshot_bytes,omitempty"`
+	BlockBytes    int64 `json:"block_bytes,omitempty"`
 
 	// roundTrip is the duration of the call that returned this summary. It is not transmitted.
 	roundTrip time.Duration

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +47,7 @@ func ServeChain(network Network, dataStore *store.Store, checkNode func() error,
 	handleJSON(s, methodSummary, func(_ chain.ValidatorID, head Head) (summary, error) {
 		offer, summaryErr := buildSummary(dataStore, getCoverage())
 		relation, err := relateHead(dataStore.History, head)
-		offer.ChainRelation = relation
+		offer.ChainRelation, offer.BlockBytes = relation, dataStore.History.SumBlockBytesAbove(head.Height)
 		return offer, errors.Join(summaryErr, err)
 	})
 	handleBytes(s, methodIDList, func(_ context.Context, _ chain.ValidatorID, span ancestry.Span) ([]byte, error) {
@@ -105,7 +106,7 @@ func buildSummary(dataStore *store.Store, coverage Coverage) (summary, error) {
 	result.Expired = dataStore.History.ListExpiredRanges()
 	result.Unsynced = interval.Subtract(result.Ranges, dataStore.History.ListSyncedRanges())
 	for _, manifest := range dataStore.Snapshots.ListScheduled() {
-		result.Snapshots = append(result.Snapshots, manifest.Height)
+		result.Snapshots, result.SnapshotBytes = append(result.Snapshots, manifest.Height), cmp.Or(result.SnapshotBytes, manifest.Size)
 	}
 	if len(result.Ranges) == 0 {
 		return result, nil

@@ -58,7 +58,7 @@ func (p *testPeer) delayReplies(distant *testPeer) {
 
 func TestNodeCatchesUpFromDistantPeerBesideStaleNeighbor(t *testing.T) {
 	runOnFakeClock(t, func(_ *testing.T, network *testNetwork) {
-		c := newTestChain(50, 0)
+		c := newChainWithSnapshotSize(50, 0, 1000)
 		distant, _, local := network.addPeer(c, 1, 50, 40), network.addPeer(c, 1, 5), network.addPeer(c, 1, 5)
 		local.delayReplies(distant)
 		local.expectStep(c, StoredSnapshot, 40)

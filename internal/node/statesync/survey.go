@@ -186,6 +186,19 @@ func (s survey) listCommittedSnapshots(parameters chain.Parameters, minHeight ui
 	return heights
 }
 
+// blockOverheadBytes is what the import of a block costs besides its transfer, as bytes of a snapshot.
+const blockOverheadBytes = 1 << 10
+
+// areBlocksCheaper reports whether a peer holds the blocks from first to snapshotHeight, and those cost less than its snapshot.
+// So a download saves more than it costs, and a node whose link can follow the chain needs no second one.
+func (s survey) areBlocksCheaper(first, snapshotHeight uint64) bool {
+	return slices.ContainsFunc(s.listHolders(first, snapshotHeight), func(peer chain.ValidatorID) bool {
+		offer := s.summaries[peer]
+		meanBlockBytes := offer.BlockBytes / int64(max(1, offer.Height-min(offer.Height, s.checkedHead.Height)))
+		return int64(snapshotHeight-first+1)*(meanBlockBytes+blockOverheadBytes) < offer.SnapshotBytes
+	})
+}
+
 // fetchHeaders returns the hash-linked headers from first to last, as peer holds them.
 func (c *Client) fetchHeaders(ctx context.Context, peer chain.ValidatorID, first, last uint64) ([]linkedHeader, error) {
 	var reply []byte

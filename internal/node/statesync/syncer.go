@@ -128,7 +128,10 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	if head.Height > 0 && target > 0 {
 		minSnapshotHeight += minSkippedBlocks
 	}
-	if heights := peers.listCommittedSnapshots(s.parameters, minSnapshotHeight); len(heights) > 0 {
+	heights := slices.DeleteFunc(peers.listCommittedSnapshots(s.parameters, minSnapshotHeight), func(height uint64) bool {
+		return head.Height > 0 && peers.areBlocksCheaper(head.Height+1, height)
+	})
+	if len(heights) > 0 {
 		if target == 0 && !s.hasFailed && !peers.hasVerdict(ancestry.Ancestor) && !peers.hasVerdict(ancestry.Fork) {
 			s.hasFailed = true
 			return s.Sync(ctx, replica) // An archive node may be able to check this node's head.

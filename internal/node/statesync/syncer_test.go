@@ -27,13 +27,15 @@ func TestFreshNodeTakesNewestCommittedSnapshot(t *testing.T) {
 func TestLagDecidesBetweenBlocksAndSnapshot(t *testing.T) {
 	for name, test := range map[string]struct {
 		localHeight, peerFirst uint64
+		snapshotBytes          int
 		step                   Step
 		height                 uint64
 	}{
-		"near": {25, 1, ImportedBlocks, 50}, "far": {10, 1, StoredSnapshot, 40}, "near but pruned": {25, 30, StoredSnapshot, 40},
+		"near": {25, 1, 1000, ImportedBlocks, 50}, "far": {10, 1, 1000, StoredSnapshot, 40}, "near but pruned": {25, 30, 1 << 20, StoredSnapshot, 40},
+		"far, with a snapshot just cheaper than the blocks": {10, 1, 32 << 10, StoredSnapshot, 40}, "far, with a larger snapshot": {10, 1, 64 << 10, ImportedBlocks, 50},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, c := newTestNetwork(t), newTestChain(50, 0)
+			network, c := newTestNetwork(t), newChainWithSnapshotSize(50, 0, test.snapshotBytes)
 			network.addPeer(c, test.peerFirst, 50, 40)
 			network.addPeer(c, 1, test.localHeight).expectStep(c, test.step, test.height)
 		})
@@ -122,7 +124,7 @@ func TestDisagreeingPeersConfirmNothing(t *testing.T) {
 }
 
 func TestNewEpochMustExtendLocalChain(t *testing.T) {
-	network, old, recovered := newTestNetwork(t), newTestChain(55, 0), newTestChain(50, 8)
+	network, old, recovered := newTestNetwork(t), newChainWithSnapshotSize(55, 0, 1000), newChainWithSnapshotSize(50, 8, 1000)
 	network.addPeer(recovered, 1, 50, 40)
 	for _, height := range []uint64{8, 55} {
 		forked := network.addPeer(old, 1, height)
