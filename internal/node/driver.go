@@ -129,7 +129,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1}, runner: runner, published: published,
 	}
 	snapshotter := &snapshotter{
-		queue: runner.queues.snapshots, parameters: parameters, storage: n.storage, runner: runner, published: published,
+		queue: runner.queues.snapshots, writes: newWorkQueue[hashedSnapshot](), parameters: parameters, storage: n.storage, runner: runner, published: published,
 		timer: s.network, health: n.health, metrics: n.metrics, logger: n.logger,
 	}
 	catchUp := &catchUp{wakeup: make(chan engine.Status), syncer: s.loader.syncer, runner: runner, published: published, health: n.health, logger: n.logger}
@@ -154,6 +154,6 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	return []func(context.Context) error{
 		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines, d.mismatchTracer.run,
 		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
-		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
+		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runWrites, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}
 }

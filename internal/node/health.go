@@ -64,6 +64,8 @@ type healthMonitor struct {
 	logWrite, historyWrite requiredWrite
 	// unpublishedSince is when the oldest block that the publisher is appending was executed, or nil.
 	unpublishedSince atomic.Pointer[time.Time]
+	// snapshotProgressAt is when the write of a snapshot last advanced, or nil if none is under way.
+	snapshotProgressAt atomic.Pointer[time.Time]
 	// syncError is the failure of the last sync step, or nil.
 	syncError      atomic.Pointer[error]
 	lastSuspension atomic.Pointer[suspension]

@@ -37,12 +37,6 @@ func (q *workQueue[T]) takeAll() []T {
 	return items
 }
 
-func (q *workQueue[T]) isEmpty() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.items) == 0
-}
-
 // waitForItems returns at least one item, or nil once ctx ends.
 func (q *workQueue[T]) waitForItems(ctx context.Context) []T {
 	for {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	snapshotWriteSeconds                                 = 10
 	minSnapshotBytesPerSecond, maxSnapshotBytesPerSecond = 4 << 20, 12 << 20
 	snapshotBurstBytes                                   = 256 << 10
+	// snapshotStallTimeout is the time without progress after which the status has a warning.
+	snapshotStallTimeout = 5 * time.Second
 )
 
 // snapshotter stores the scheduled snapshots, and checkpoints between them.
@@ -41,23 +44,51 @@ type snapshotter struct {
 	health     *healthMonitor
 	metrics    *metricSet
 	logger     *slog.Logger
-	// isSavingScheduled says that a scheduled snapshot is about to prune the log.
-	isSavingScheduled atomic.Bool
+	// writes holds the newest hashed snapshot until runWrites takes it.
+	writes *workQueue[hashedSnapshot]
+	// scheduledCount counts the scheduled snapshots from the start of their hashing to the end of their write, which prunes the log.
+	scheduledCount atomic.Int32
 }
 
-// runSnapshots encodes, hashes and stores each snapshot. Storing one prunes the log.
+// hashedSnapshot is a frozen state, with its commitments if it is scheduled.
+type hashedSnapshot struct {
+	state       *execution.State
+	commitments execution.Commitments
+}
+
+// runSnapshots hashes each scheduled snapshot. The node cannot vote without those hashes, so this never waits for the disk.
 func (s *snapshotter) runSnapshots(ctx context.Context) error {
 	for {
 		states := s.queue.waitForItems(ctx)
 		if states == nil {
 			return nil
 		}
-		s.isSavingScheduled.Store(true)
-		if err := s.saveSnapshot(ctx, states[len(states)-1]); err != nil {
+		s.scheduledCount.Add(1)
+		state := states[len(states)-1]
+		if err := s.hashLedger(ctx, state); err != nil {
+			state.Frozen.Release()
 			return err
 		}
-		s.isSavingScheduled.Store(false)
+		commitments := state.ComputeCommitments()
+		s.runner.step(func(e *engine.Engine, _ time.Duration) { e.ConfirmSnapshot(state.Height, commitments) })
+		for _, skipped := range s.writes.takeAll() {
+			s.logger.Warn("snapshot not stored, the write of an earlier one has not finished", "height", skipped.state.Height)
+			skipped.state.Frozen.Release()
+			s.scheduledCount.Add(-1)
+		}
+		s.writes.push(hashedSnapshot{state, commitments})
 	}
+}
+
+// runWrites stores the scheduled snapshots.
+func (s *snapshotter) runWrites(ctx context.Context) error {
+	for hashed := s.writes.waitForItems(ctx); hashed != nil; hashed = s.writes.waitForItems(ctx) {
+		if err := s.saveSnapshot(ctx, hashed[0]); err != nil {
+			return err
+		}
+		s.scheduledCount.Add(-1)
+	}
+	return nil
 }
 
 // hashLedger hashes the changed pages, an equal share after each block. It ends before the first height from which the block that
@@ -81,7 +112,7 @@ func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 	var checkpointHeight uint64
 	for s.timer.Sleep(ctx, checkpointInterval) {
 		// The scheduled snapshots bound a log of accepted blocks by themselves, if they are spaced by bytes.
-		if s.isSavingScheduled.Load() || !s.storage.Log.NeedsCheckpoint(2*int64(s.parameters.SnapshotBytes)) {
+		if s.scheduledCount.Load() > 0 || !s.storage.Log.NeedsCheckpoint(2*int64(s.parameters.SnapshotBytes)) {
 			continue
 		}
 		var state *execution.State
@@ -94,7 +125,7 @@ func (s *snapshotter) runCheckpoints(ctx context.Context) error {
 			continue
 		}
 		checkpointHeight = state.Height
-		if err := s.saveSnapshot(ctx, state); err != nil {
+		if err := s.saveSnapshot(ctx, hashedSnapshot{state: state}); err != nil {
 			return err
 		}
 	}
@@ -118,23 +149,18 @@ func (h *healthMonitor) reportSnapshot(state *execution.State, commitments execu
 	h.newestSnapshot.Store(&snapshotHash{state.Height, commitments.Get(state.Schedule.InForce)})
 }
 
-// saveSnapshot releases state, which is frozen.
-func (s *snapshotter) saveSnapshot(ctx context.Context, state *execution.State) error {
+// saveSnapshot releases the state.
+func (s *snapshotter) saveSnapshot(ctx context.Context, hashed hashedSnapshot) error {
+	state, isScheduled := hashed.state, s.parameters.IsSnapshotHeight(hashed.state.Height)
 	defer state.Frozen.Release()
-	var commitments execution.Commitments
-	isScheduled := s.parameters.IsSnapshotHeight(state.Height)
-	if isScheduled {
-		if err := s.hashLedger(ctx, state); err != nil {
-			return err
-		}
-		commitments = state.ComputeCommitments()
-		s.runner.step(func(e *engine.Engine, _ time.Duration) { e.ConfirmSnapshot(state.Height, commitments) })
-	} else if err := s.published.waitForHeight(ctx, state.Height); err != nil { // The history must have the snapshot's block.
+	if err := s.published.waitForHeight(ctx, state.Height); err != nil { // The history must have the snapshot's block.
 		return err
 	}
 
 	startedAt := time.Now()
-	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer, size int64) io.Writer { return s.newPacedWriter(ctx, output, size) })
+	s.health.snapshotProgressAt.Store(&startedAt)
+	defer s.health.snapshotProgressAt.Store(nil)
+	size, err := storedstate.WriteSnapshot(s.storage, state, func(output io.Writer, size int64) io.Writer { return s.newPacedWriter(ctx, output, size, isScheduled) })
 	switch {
 	case storage.IsDiskFull(err):
 		// The log still holds everything, so the node carries on and tries the next snapshot.
@@ -143,7 +169,7 @@ func (s *snapshotter) saveSnapshot(ctx context.Context, state *execution.State) 
 		return fmt.Errorf("store the snapshot at height %d: %w", state.Height, err)
 	default:
 		if isScheduled {
-			s.health.reportSnapshot(state, commitments)
+			s.health.reportSnapshot(state, hashed.commitments)
 		}
 		s.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
 		s.logger.Info("stored snapshot", "height", state.Height, "bytes", size, "duration_ms", time.Since(startedAt).Milliseconds())
@@ -156,17 +182,27 @@ type pacedWriter func(data []byte) (int, error)
 func (w pacedWriter) Write(data []byte) (int, error) { return w(data) }
 
 // newPacedWriter limits the rate of a snapshot of size bytes, until the next scheduled one waits behind it.
-func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer, size int64) pacedWriter {
+func (s *snapshotter) newPacedWriter(ctx context.Context, output io.Writer, size int64, isScheduled bool) pacedWriter {
 	bytesPerSecond := min(max(size/snapshotWriteSeconds, minSnapshotBytesPerSecond), maxSnapshotBytesPerSecond)
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), snapshotBurstBytes)
 	return func(data []byte) (int, error) {
 		for part := range slices.Chunk(data, snapshotBurstBytes) {
-			if !s.queue.isEmpty() {
+			if count := s.scheduledCount.Load(); count > 1 || count == 1 && !isScheduled {
 				break
 			} else if err := limiter.WaitN(ctx, len(part)); err != nil {
 				return 0, err
 			}
 		}
+		s.health.snapshotProgressAt.Store(new(time.Now()))
 		return output.Write(data)
 	}
+}
+
+// describeSnapshotFault says that the write of a snapshot makes no progress, or returns "". The node still votes and serves.
+func (h *healthMonitor) describeSnapshotFault() string {
+	if progressAt := h.snapshotProgressAt.Load(); progressAt != nil && time.Since(*progressAt) > snapshotStallTimeout {
+		return fmt.Sprintf("a write to %s has made no progress for %s; the log grows until a snapshot is stored",
+			filepath.Join(h.dataDirectory, storage.SnapshotDirectoryName), time.Since(*progressAt).Truncate(time.Second))
+	}
+	return ""
 }

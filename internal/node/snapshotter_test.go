@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -119,4 +120,29 @@ func TestNoCheckpointIsWrittenBesideAScheduledSnapshot(t *testing.T) {
 	require.True(t, isBlocked.Load())
 	require.True(t, node.node.storage.Log.NeedsCheckpoint(0))
 	require.Zero(t, laterWriteCount.Load())
+}
+
+func TestHungSnapshotWriteDelaysNoVote(t *testing.T) {
+	const snapshotInterval = 20
+	network := newTestNetworkWithInterval(t, 3, snapshotInterval)
+	isReleased := make(chan struct{})
+	for _, node := range network.nodes {
+		node.files = hookedFiles{vfs.OS{}, func(path string) error {
+			if filepath.Base(filepath.Dir(path)) == storage.SnapshotDirectoryName && filepath.Base(path) == "0000000000000020"+vfs.TemporarySuffix {
+				<-isReleased
+			}
+			return nil
+		}}
+	}
+	network.startNodes(network.nodes...)
+	release := sync.OnceFunc(func() { close(isReleased) })
+	defer release()
+	node := network.nodes[0]
+	node.startLoad()
+	node.waitForHeight(5 * snapshotInterval)
+	node.waitForStatus("it reports the volume", func(status client.Status) bool {
+		return strings.Contains(strings.Join(status.Warnings, " "), storage.SnapshotDirectoryName+" has made no progress")
+	})
+	release()
+	node.waitForStatus("it stores a later snapshot", func(status client.Status) bool { return status.SnapshotHeight > 5*snapshotInterval })
 }

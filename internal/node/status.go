@@ -104,6 +104,9 @@ func (h *healthMonitor) addDiskStatus(status *client.Status) {
 	if fault := h.describeDiskFault(); fault != "" && fault != status.Reason {
 		status.Warnings = append(status.Warnings, fault)
 	}
+	if fault := h.describeSnapshotFault(); fault != "" {
+		status.Warnings = append(status.Warnings, fault)
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	status.Warnings = slices.Concat(status.Warnings, h.damages)

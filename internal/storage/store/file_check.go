@@ -18,9 +18,11 @@ func (s *Store) CheckFiles() error {
 	if failure := cmp.Or(s.Log.GetFailure(), s.History.GetFailure()); failure != nil {
 		return failure
 	}
-	s.pruneMutex.Lock()
-	defer s.pruneMutex.Unlock()
-	err := errors.Join(s.checkLabels(), s.Log.CheckIdentityFile(), s.Snapshots.CheckFiles(), s.Log.CheckFiles())
+	err := errors.Join(s.checkLabels(), s.Log.CheckIdentityFile())
+	if s.pruneMutex.TryLock() { // A snapshot's installation may hang, and must not hide the loss of other files.
+		err = errors.Join(err, s.Snapshots.CheckFiles(), s.Log.CheckFiles())
+		s.pruneMutex.Unlock()
+	}
 	if errors.Is(err, storage.ErrFileRemoved) {
 		return err
 	}
