@@ -26,17 +26,17 @@ const (
 
 // backfillWorker decides when the history's outcomes are checked, and when its gaps are filled.
 type backfillWorker struct {
-	backfiller    *statesync.Backfiller
-	history       *history.History
-	states        migrate.StateSource
-	depth         uint64
-	isArchive     func() bool
-	canBackfill   func() bool
-	endFirstCheck func()
-	hasTried      *atomic.Bool
-	timer         coarseTimer
-	health        *healthMonitor
-	logger        *slog.Logger
+	backfiller        *statesync.Backfiller
+	history           *history.History
+	states            migrate.StateSource
+	depth             uint64
+	isArchive         func() bool
+	canBackfill       func() bool
+	endFirstCheck     func()
+	hasReadQuarantine *atomic.Bool
+	timer             coarseTimer
+	health            *healthMonitor
+	logger            *slog.Logger
 }
 
 // run works only while the node is serving, so that it delays no catch-up. By then the chain has reached
@@ -59,7 +59,6 @@ func (w *backfillWorker) run(ctx context.Context) error {
 		head := w.history.GetNewestRange().Last
 		stored := w.listRangesUpTo(head)
 		err := errors.Join(checkErr, w.fillGaps(ctx))
-		w.hasTried.Store(true)
 		needsCheck = needsCheck || len(interval.Subtract(w.listRangesUpTo(head), stored)) > 0
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -91,10 +90,17 @@ func (w *backfillWorker) waitForWork(ctx context.Context, delay time.Duration) {
 
 func (w *backfillWorker) fillGaps(ctx context.Context) error {
 	if !w.canBackfill() {
+		w.hasReadQuarantine.Store(false)
 		return nil
 	}
 	err := errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.isArchive()))
-	return errors.Join(err, w.history.BackfillFromQuarantine(func() bool { return ctx.Err() == nil && w.canBackfill() }))
+	isSkipped := false
+	quarantineErr := w.history.BackfillFromQuarantine(func() bool {
+		isSkipped = isSkipped || ctx.Err() != nil || !w.canBackfill()
+		return !isSkipped
+	})
+	w.hasReadQuarantine.Store(!isSkipped && !storage.IsDiskFull(quarantineErr))
+	return errors.Join(err, quarantineErr)
 }
 
 func (n *Node) canBackfill() bool {

@@ -141,7 +141,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	d.publisher.refreshHealth = supervisor.refreshHealth
 	backfill := &backfillWorker{
 		backfiller: s.backfiller, states: s.loader.states, history: n.storage.History, depth: parameters.Depth, isArchive: n.isArchive, canBackfill: n.canBackfill,
-		endFirstCheck: n.endFirstCheck, hasTried: &s.hasTriedBackfill, timer: s.network, health: n.health, logger: n.logger,
+		endFirstCheck: n.endFirstCheck, hasReadQuarantine: &s.hasReadQuarantine, timer: s.network, health: n.health, logger: n.logger,
 	}
 	keeper := &lineageKeeper{
 		key: s.self.ID, epochs: n.epochs, history: n.storage.History, syncer: s.loader.syncer,

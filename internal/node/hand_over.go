@@ -9,6 +9,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 // The pause between two attempts of a hand-over doubles from minHandOverInterval to maxHandOverInterval.
@@ -59,12 +60,6 @@ func (h *handOver) reset() {
 func (h *handOver) run(ctx context.Context) {
 	defer close(h.done)
 	defer h.warning.Store(nil)
-	// Nothing reads the quarantine of a drained node, which may hold last copies, as after a forced resync.
-	for s := h.session; s.node.isArchive() && !s.hasTriedBackfill.Load() && s.node.storage.History.MayBackfillFromQuarantine(); {
-		if h.warning.Store(new("the drain waits until the node has restored the blocks of its quarantine")); !clock.Sleep(ctx, superviseInterval) {
-			return
-		}
-	}
 	// No peer counts this node as a copy of a later block.
 	lastHeight, successorSeenAt := h.session.node.storage.History.GetNewestRange().Last, time.Now()
 	for interval := minHandOverInterval; ; interval = min(2*interval, maxHandOverInterval) {
@@ -85,7 +80,12 @@ func (h *handOver) run(ctx context.Context) {
 // set. The chain voids a removal if another archive has left since this one checked its copies.
 func (h *handOver) runStep(ctx context.Context, lastHeight uint64, hasTimedOut bool) (step statesync.HandOverStep, isComplete bool) {
 	s, n := h.session, h.session.node
-	step, err := s.pruner.HandOver(ctx, lastHeight)
+	// Nothing reads the quarantine of a drained node, which may hold last copies, as after a forced resync.
+	var quarantined []interval.Range
+	if n.isArchive() && !s.hasReadQuarantine.Load() {
+		quarantined = n.storage.History.ListQuarantinedGaps()
+	}
+	step, err := s.pruner.HandOver(ctx, lastHeight, quarantined...)
 	if err != nil {
 		n.logger.Warn("the hand-over cannot read the history", "error", err)
 		return step, false
@@ -115,6 +115,8 @@ func describeHandOver(step statesync.HandOverStep) string {
 	case step.NeedsSuccessor:
 		return `the drain waits until another archive node answers, or a member accepts that role; run 'snownet add --archive', ` +
 			`or give up the old history with "archive": false in this node's control file and without --archive`
+	case step.IsQuarantineNeeded:
+		return fmt.Sprintf("the drain waits until the node has restored the blocks of its quarantine, which needs %d MiB of free space", minArchiveBackfillBytes>>20)
 	case len(step.Pending) > 0:
 		return fmt.Sprintf("the drain waits until other nodes have copied heights %d to %d; if none can, start the archive nodes or run 'snownet add --archive'",
 			step.Pending[0].First, step.Pending[0].Last)

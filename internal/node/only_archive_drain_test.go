@@ -3,7 +3,9 @@ package node
 import (
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +42,27 @@ func TestOutcomesSurviveAControlFileDrainOfTheOnlyArchive(t *testing.T) {
 
 // A forced resync leaves the whole history in the quarantine.
 func TestDrainingArchiveFirstRestoresTheBlocksOfItsQuarantine(t *testing.T) {
+	drainArchiveWithQuarantine(t, false)
+}
+
+func TestDrainingArchiveWaitsForSpaceToRestoreItsQuarantine(t *testing.T) {
+	drainArchiveWithQuarantine(t, true)
+}
+
+// nearlyFullFiles reports too little free space for a backfill while isNearlyFull.
+type nearlyFullFiles struct {
+	vfs.OS
+	isNearlyFull *atomic.Bool
+}
+
+func (f nearlyFullFiles) GetFreeBytes(directory string) (int64, error) {
+	if f.isNearlyFull.Load() {
+		return minArchiveBackfillBytes - 1, nil
+	}
+	return f.OS.GetFreeBytes(directory)
+}
+
+func drainArchiveWithQuarantine(t *testing.T, isNearlyFull bool) {
 	network := newTestNetwork(t, 4)
 	archive, others := network.nodes[0], network.nodes[1:]
 	archive.config.Archive = true
@@ -58,8 +81,20 @@ func TestDrainingArchiveFirstRestoresTheBlocksOfItsQuarantine(t *testing.T) {
 	others[0].setControl(nodeconfig.Control{Archive: true})
 	others[0].waitForArchives(archive.config.Name, others[0].config.Name)
 
+	files := nearlyFullFiles{isNearlyFull: new(atomic.Bool)}
+	files.isNearlyFull.Store(isNearlyFull)
+	archive.files = files
 	network.startNodes(archive)
+	if isNearlyFull { // The node skips several backfills meanwhile.
+		archive.waitForStatus("it has run for some seconds", func(client.Status) bool {
+			return time.Since(time.UnixMilli(archive.node.health.firstServedAtUnixMs.Load())) > 3*backfillInterval
+		})
+	}
 	archive.setControl(nodeconfig.Control{Drain: true, Archive: true})
+	if isNearlyFull {
+		archive.waitForStatus("it names the cause", func(status client.Status) bool { return hasWarning(status, "blocks of its quarantine") })
+		files.isNearlyFull.Store(false)
+	}
 	require.NoError(t, archive.waitForExit())
 	require.True(t, others[0].node.storage.History.HoldsHeight(accepted.Height))
 }

@@ -35,8 +35,8 @@ type session struct {
 	remoteHistory *statesync.RemoteHistory
 	pruner        *statesync.Pruner
 	handOver      *handOver
-	// hasTriedBackfill is set once the first attempt to fill the history's gaps has ended.
-	hasTriedBackfill atomic.Bool
+	// hasReadQuarantine says that the last attempt to fill the history's gaps skipped no quarantined file.
+	hasReadQuarantine atomic.Bool
 	// adoptedHeights is the operator's pending request to adopt stored blocks.
 	adoptedHeights atomic.Pointer[interval.Range]
 	// loader is set before the first driver.

@@ -13,6 +13,8 @@ import (
 type HandOverStep struct {
 	// Pending is the heights that have too few other copies.
 	Pending []interval.Range
+	// IsQuarantineNeeded says that Pending has heights which only the quarantine may hold.
+	IsQuarantineNeeded bool
 	// Discardable is those that no member holds or accepts, if archives are disabled.
 	Discardable []interval.Range
 	// IsArchive is the role for which the copies were checked. NeedsSuccessor then says that no other archive
@@ -28,23 +30,24 @@ func (s HandOverStep) IsComplete() bool { return len(s.Pending) == 0 && !s.Needs
 
 // HandOver checks the other copies of this node's blocks up to lastHeight. Those of an archive need another
 // archive, which backfills by itself. For any other node, it asks members to copy them. It may run
-// concurrently with RunRound.
+// concurrently with RunRound. The heights in quarantined count as stored, unless they are discarded.
 //
 // Peers must see Coverage.IsLeaving before a drain calls it, so that two leaving nodes cannot count on each other.
-func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64) (HandOverStep, error) {
+func (p *Pruner) HandOver(ctx context.Context, lastHeight uint64, quarantined ...interval.Range) (HandOverStep, error) {
 	r, err := p.newRound(false)
 	step := HandOverStep{Height: r.view.Height, IsArchive: r.own.IsArchive}
 	if err != nil {
 		return step, err
 	}
 	r.own.IsLeaving = true
-	// A withheld block may turn out to be the only copy of its height.
-	withheld := interval.Subtract(p.client.history.ListWithheldRanges(), r.view.Archives.ListDiscarded())
+	// A withheld or quarantined block may turn out to be the only copy of its height.
+	withheld := interval.Subtract(interval.Merge(p.client.history.ListWithheldRanges(), quarantined), r.view.Archives.ListDiscarded())
 	stored := interval.Intersect(interval.Merge(r.own.Ranges, withheld), []interval.Range{{First: 1, Last: lastHeight}})
 	if r.view.Archives.IsDisabled() && !r.own.IsArchive {
 		stored = interval.Subtract(stored, r.view.Archives.ListDiscarded())
 	}
 	step.Pending = interval.Subtract(stored, r.askArchives(ctx, stored))
+	step.IsQuarantineNeeded = len(interval.Intersect(step.Pending, quarantined)) > 0
 	if r.own.IsArchive {
 		step.NeedsSuccessor = !slices.ContainsFunc(r.listReplies(), func(reply retention.Reply) bool {
 			return r.view.Archives.Contains(reply.Instance) && !reply.IsLeaving

@@ -64,13 +64,14 @@ func (h *History) RestoreQuarantined(maxHeight uint64) error {
 	return err
 }
 
-// MayBackfillFromQuarantine reports whether a quarantined file may hold a block of ListBackfillRanges.
-func (h *History) MayBackfillFromQuarantine() bool {
-	gaps := interval.Merge(h.ListBackfillRanges())
+// ListQuarantinedGaps returns the heights of ListBackfillRanges that a quarantined file may hold, in ascending order.
+func (h *History) ListQuarantinedGaps() []interval.Range {
+	var heights []interval.Range
 	sources, _ := h.listQuarantined() // An unreadable quarantine restores nothing.
-	return slices.ContainsFunc(sources, func(source *quarantinedFile) bool {
-		return len(interval.Intersect(gaps, []interval.Range{source.heights})) > 0
-	})
+	for _, source := range sources {
+		heights = append(heights, source.heights)
+	}
+	return interval.Intersect(interval.Merge(h.ListBackfillRanges()), interval.Merge(heights))
 }
 
 // BackfillFromQuarantine fills ListBackfillRanges with the proven blocks of quarantined files, while canContinue
@@ -92,7 +93,10 @@ func (h *History) BackfillFromQuarantine(canContinue func() bool) error {
 		isRepeated := slices.Equal(missing, source.readGaps) && time.Since(source.readAt) < quarantineRetryInterval
 		if len(missing) > 0 && !isRepeated && canContinue() {
 			source.readGaps, source.readAt = missing, time.Now()
-			err = errors.Join(err, h.restoreFile(source, missing))
+			restoreErr := h.restoreFile(source, missing)
+			if err = errors.Join(err, restoreErr); storage.IsDiskFull(restoreErr) {
+				source.readGaps = nil // The file is not at fault, so the next call reads it again.
+			}
 			gaps = h.ListBackfillRanges()
 		}
 	}
