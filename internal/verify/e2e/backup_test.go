@@ -196,7 +196,6 @@ func TestInterruptedRestoreIsFinishedByTheSameCommand(t *testing.T) {
 }
 
 func TestDownCancelsARestoreWhoseRepetitionNoticesTransfers(t *testing.T) {
-	t.Parallel()
 	original, location := startNetwork(t, 1, shortSchedule), t.TempDir()
 	original.runCommand("backup %s", location)
 
