@@ -81,11 +81,14 @@ func (s *storeSet) isStubIntact(stub *segment) bool {
 	}) == nil
 }
 
-// readCurrentFile reads the segment's file, which its node may have renamed. A deleted file is empty.
+// readCurrentFile reads the segment's file, which its node may have renamed, past the page cache. A deleted file is empty.
 func (s *segment) readCurrentFile() ([]byte, error) {
 	for _, suffix := range []string{s.getSuffix(), sealedSuffix, damagedSuffix} {
-		if data, _, err := storage.ReadFileAroundErrors(vfs.OS{}, s.formatPath(suffix)); !errors.Is(err, fs.ErrNotExist) {
-			return data, err
+		if file, err := (vfs.OS{}).Open(s.formatPath(suffix), vfs.ReadDirect); err == nil {
+			data, _, err := storage.ReadAroundErrors(file)
+			return data, errors.Join(err, file.Close())
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	return nil, nil

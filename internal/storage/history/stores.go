@@ -254,7 +254,7 @@ func (s *objectStore) getID() string { return *s.id.Load() }
 // marker afterwards, since the read may have found the object below a bare mount point.
 func (s *objectStore) readObject(ctx context.Context, key string, isCopy bool) ([]byte, error) {
 	data, err := callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
-		data, err := bucket.Read(ctx, key)
+		data, err := bucket.ReadFromDisk(ctx, key)
 		if err == nil && isCopy {
 			err = cmp.Or(bucket.Sync(ctx, key), s.checkMarker(ctx))
 		}

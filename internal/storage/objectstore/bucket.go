@@ -242,6 +242,19 @@ func (b *Bucket) syncObject(key string) error {
 	return errors.Join(file.Sync(), file.Close(), b.files.SyncDirectory(filepath.Dir(filePath)))
 }
 
+// ReadFromDisk is Read for a caller that verifies the stored copy. It first evicts a local file from the page cache.
+func (b *Bucket) ReadFromDisk(ctx context.Context, key string) ([]byte, error) {
+	return b.readChecked(ctx, key, b.s3URL == nil)
+}
+
+// evictObject is only advice, so the next read reports any error.
+func (b *Bucket) evictObject(key string) {
+	if file, err := b.files.Open(filepath.Join(b.directory, key), vfs.ReadOnly); err == nil {
+		file.DropCache(maxObjectBytes)
+		_ = file.Close()
+	}
+}
+
 // checkObject is Read in constant memory, without the contents.
 func (b *Bucket) checkObject(a attempt, key string) error {
 	reader, err := a.blobs.NewReader(a.ctx, key, nil)
@@ -265,7 +278,16 @@ func checkHash(key string, hash chain.Hash) error {
 
 // Read returns the contents of the object key.
 func (b *Bucket) Read(ctx context.Context, key string) ([]byte, error) {
-	data, err := b.ReadRange(ctx, key, 0, -1)
+	return b.readChecked(ctx, key, false)
+}
+
+func (b *Bucket) readChecked(ctx context.Context, key string, evictsFile bool) ([]byte, error) {
+	data, err := callBucket(ctx, b, func(a attempt) ([]byte, error) {
+		if evictsFile {
+			b.evictObject(key)
+		}
+		return b.readRange(a, key, 0, -1)
+	})
 	if err == nil {
 		err = checkHash(key, chain.ComputeHash(data))
 	}

@@ -136,3 +136,32 @@ func TestListingThatFailsIsNotEmpty(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Object{{Key: key}}, listed)
 }
+
+func TestReadFromDiskEvictsTheFileFirst(t *testing.T) {
+	files := &evictionCounter{}
+	bucket, err := New(files, t.TempDir())
+	require.NoError(t, err)
+	key, err := bucket.Write(t.Context(), "kind/", []byte("contents"))
+	require.NoError(t, err)
+	data, err := bucket.ReadFromDisk(t.Context(), key)
+	require.NoError(t, err)
+	require.Equal(t, "contents", string(data))
+	require.EqualValues(t, 1, files.evictionCount.Load())
+}
+
+type evictionCounter struct {
+	vfs.OS
+	evictionCount atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	owner *evictionCounter
+}
+
+func (c *evictionCounter) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
+	file, err := c.OS.Open(path, mode)
+	return countedFile{file, c}, err
+}
+
+func (f countedFile) DropCache(int64) { f.owner.evictionCount.Add(1) }
