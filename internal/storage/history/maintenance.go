@@ -288,6 +288,8 @@ func (h *History) unlistDeletedLocked() error {
 			err = errors.Join(err, h.replaceSegment(segment))
 		} else if size := entries[entryIndex].Size; size < minSizes[index] {
 			h.scheduleSalvage(segment, &storage.DamageError{Path: segment.getPath(), Offset: size, Reason: fmt.Sprintf("the file has %d bytes, expected %d", size, minSizes[index])})
+		} else {
+			_ = h.classifyReadError(segment, segment.probeNewFrames()) // The next call repeats the probe after any other error.
 		}
 	}
 	return err

@@ -45,6 +45,9 @@ func TestSegmentThatARestartWouldMissIsNoCopy(t *testing.T) {
 			require.NoError(t, vfs.WriteAtomically(files, path, storetest.ReadFile(t, files, path)))
 		},
 		"truncated": func(files vfs.FileSystem, path string) { storetest.WriteFile(t, files, path, nil) },
+		"truncated before a write": func(files vfs.FileSystem, path string) {
+			storetest.WriteFile(t, files, path, make([]byte, len(storetest.ReadFile(t, files, path))))
+		},
 		"deleted beside a damaged label": func(files vfs.FileSystem, path string) {
 			storetest.FlipBit(t, files, filepath.Join(filepath.Dir(path), storage.LabelFileName), 0)
 			require.NoError(t, files.Remove(path))

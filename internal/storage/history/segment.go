@@ -57,6 +57,8 @@ type segment struct {
 
 	// droppedLength is the last argument of the file's DropCache. maintenanceMutex guards it.
 	droppedLength int64
+	// probedCount is the number of blocks that probeNewFrames has covered. maintenanceMutex guards it.
+	probedCount int
 
 	isFinished atomic.Bool
 	// hasUnverifiedLinks is set from loadSealed until verifyLinks.

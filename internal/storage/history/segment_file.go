@@ -94,6 +94,27 @@ func (s *segment) loadSealed(size int64) error {
 	}
 	s.isFinished.Store(true)
 	s.syncedLength.Store(length)
+	s.probedCount = len(s.offsets) - 1
+	return nil
+}
+
+// probeNewFrames checks the frame headers of the blocks since its last call, and of the one before. An append after
+// a truncation, as by an older copy of the file, leaves a hole there that the file's size does not show.
+func (s *segment) probeNewFrames() error {
+	blockCount, _ := s.getExtent()
+	if s.probedCount == blockCount && s.isSealed() {
+		return nil
+	}
+	for ordinal := max(0, s.probedCount-1); ordinal < blockCount; ordinal++ {
+		at, _ := s.locateFrame(ordinal)
+		header, err := storage.ReadRange(s.file, s.getPath(), at.Offset, frame.HeaderSize)
+		if err != nil {
+			return err
+		} else if _, isValid := frame.GetSize(header, at); !isValid {
+			return &storage.DamageError{Path: s.getPath(), Offset: at.Offset, Reason: "a block was overwritten while the node ran"}
+		}
+	}
+	s.probedCount = blockCount
 	return nil
 }
 
