@@ -363,6 +363,9 @@ func TestReadBackCountsOnlyIfTheMarkerOutlastsIt(t *testing.T) {
 					return nil
 				}
 				markers, _ := filepath.Glob(filepath.Join(directory, history.BlockObjectPrefix, ".store-*"))
+				if len(markers) == 0 { // The read-back opens the object more than once.
+					return nil
+				}
 				return os.Remove(markers[0])
 			}, 1 << 40}
 		})
