@@ -406,15 +406,11 @@ func (h *History) sumSizesAbove(height uint64) (size int64) {
 	return size
 }
 
-// SumBlockBytesAbove estimates the encoded size of the stored blocks above height, from the mean size in each segment.
+// SumBlockBytesAbove returns the size of the stored blocks above height. A block counts once for each segment that has it.
 func (h *History) SumBlockBytesAbove(height uint64) (size int64) {
 	for _, segment := range h.listSegments() {
 		if heights := segment.getRange(); heights.Last > height {
-			blockCount, length := segment.getExtent()
-			if segment.isStub() {
-				length = int64(segment.object.bounds[0] - segment.object.bounds[blockCount])
-			}
-			size += length * int64(min(heights.Last-height, uint64(blockCount))) / int64(blockCount)
+			size += segment.sumBlockBytes(segment.getOrdinal(max(heights.First, height+1)), segment.getOrdinal(heights.Last))
 		}
 	}
 	return size

@@ -280,3 +280,15 @@ func TestRepeatedLookUpReadsNoBlock(t *testing.T) {
 		require.Equal(t, 1, dataStore.History.GetLookupCache().GetNextIndex())
 	})
 }
+
+func TestSizeOfTheBlocksAboveAHeightExcludesLargerOnesBelow(t *testing.T) {
+	storetest.UseStore(t, store.Options{Files: vfs.NewMemory()}, func(dataStore *store.Store) {
+		random := rand.New(rand.NewPCG(1, 1))
+		large := storetest.BuildBlock(random, 1, chain.Hash{}, 1000)
+		small := storetest.BuildBlock(random, 2, large.ID, 1)
+		storetest.AppendBlocks(t, dataStore, []chain.ExecutedBlock{large, small})
+		for height, expected := range []int{len(large.Bytes()) + len(small.Bytes()), len(small.Bytes()), 0} {
+			require.InDelta(t, expected, dataStore.History.SumBlockBytesAbove(uint64(height)), float64(expected)/50+100)
+		}
+	})
+}

@@ -205,6 +205,17 @@ func (s *segment) getPayloadSize(ordinal int) int {
 	return size - frame.HeaderSize
 }
 
+// sumBlockBytes returns the size of the blocks between two ordinals, both included, in either order.
+func (s *segment) sumBlockBytes(ordinal, otherOrdinal int) int64 {
+	first, end := min(ordinal, otherOrdinal), max(ordinal, otherOrdinal)+1
+	if s.isStub() {
+		return int64(s.object.bounds[first] - s.object.bounds[end])
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return int64(s.offsets[end] - s.offsets[first])
+}
+
 // appendPayload appends the checksummed encoding of the block with this ordinal. That of a stub ends after the header.
 func (s *segment) appendPayload(buffer []byte, ordinal int) ([]byte, error) {
 	return s.appendPayloadFrom(s.file, buffer, ordinal)
