@@ -42,6 +42,13 @@ func RemoveHosts(ctx context.Context, network *apply.Executor, references []stri
 	if err != nil {
 		return removed, err
 	}
+	if _, err := resolveHosts(current, references); err != nil { // Another operator may have added hosts.
+		if err := network.AdoptChanges(ctx); err != nil {
+			return removed, err
+		} else if current, err = network.ReadState(); err != nil {
+			return removed, err
+		}
+	}
 	if removed.Hosts, err = resolveHosts(current, references); err != nil {
 		return removed, err
 	}

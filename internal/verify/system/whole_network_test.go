@@ -56,17 +56,21 @@ func TestRotationOfAStoppedNetworkReachesTheHostsOfAnotherOperator(t *testing.T)
 	}))
 }
 
-func TestDrainOfAHostIncludesTheNodesOfAnotherOperator(t *testing.T) {
-	t.Parallel()
-	require.Nil(t, runWorld(t, agentSeed, func(w *world) {
-		newOperatorRun(w, 0).addHostWithNodes(w.operators[1])
-		hosts := w.listHosts(false)
-		added := hosts[len(hosts)-1]
-		w.requireCommand(w.operators[0], "drain", "--host", added.getAgentAddress())
-		if slices.ContainsFunc(w.listNodeDirectories(), func(directory nodeDirectory) bool { return directory.machine == added }) {
-			w.fail("command", "a node of %s has not drained", added.Name)
-		}
-	}))
+func TestCommandsOnAHostIncludeThoseOfAnotherOperator(t *testing.T) {
+	for _, command := range []string{"drain --host", "host remove"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			require.Nil(t, runWorld(t, agentSeed, func(w *world) {
+				newOperatorRun(w, 0).addHostWithNodes(w.operators[1])
+				hosts := w.listHosts(false)
+				added := hosts[len(hosts)-1]
+				w.requireCommand(w.operators[0], append(strings.Fields(command), added.getAgentAddress())...)
+				if slices.ContainsFunc(w.listNodeDirectories(), func(directory nodeDirectory) bool { return directory.machine == added }) {
+					w.fail("command", "a node of %s has not drained", added.Name)
+				}
+			}))
+		})
+	}
 }
 
 func newOperatorRun(w *world, seed uint64) *operatorRun {
