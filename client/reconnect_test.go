@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -73,7 +72,7 @@ func TestPoolSoonPassesALoadBalancersFailedBackend(t *testing.T) {
 		"frozen": func(net.Conn) {},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runOnOneThread(t, func(t *testing.T) {
 				var dialCount atomic.Int64
 				dial := func(context.Context, string, string) (net.Conn, error) {
 					near, far := net.Pipe()
