@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/node/api"
 	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // startPaidChain returns a chain of six blocks, each with one payment to account 2.
@@ -98,4 +99,16 @@ func TestCursorWithoutAProofIsUnavailableUnlessItsBlockIsDiscarded(t *testing.T)
 	network.Prune(7)
 	_, failure = readStatementAfter(t, network, page.NextCursor)
 	require.Equal(t, client.CodePruned, failure.Code)
+}
+
+// A node cannot tell such a cursor from a request to begin at that block.
+func TestShortCursorAtABlockReportsAReplacedChain(t *testing.T) {
+	original := startPaidChain(t)
+	original.Nodes[0].SetRelease4Peer(true)
+	page, _ := readStatementAfter(t, original, "")
+	var violation error
+	if _, failure := readStatementAfter(t, original.StartFork(t, 3, 7), page.NextCursor); failure == nil {
+		violation = fmt.Errorf("cursor %s skips the heights from 4 on of the new chain", page.NextCursor)
+	}
+	knownissue.ExpectFailure(t, "short-cursor-names-no-chain", violation)
 }
