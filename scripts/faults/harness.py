@@ -210,6 +210,8 @@ def start_network(arguments: argparse.Namespace, *up_flags: object, generated_tr
         if generated_transfers:
             network.run_command("generate", "--transfers", generated_transfers, *flags)
         network.run_command("up", "--min-ready", 1, *flags)
+        if (modes := {node["detail"]["verify"] for node in network.list_nodes()}) != {arguments.verify}:
+            raise RuntimeError(f"the nodes verify in the modes {sorted(modes)}, expected {arguments.verify}")
         yield network
 
 
