@@ -127,6 +127,24 @@ func sortByPolicy(descriptions map[string]host.Description) []string {
 	return addresses
 }
 
+// ChooseAPITLS returns requested, or else true if most of statuses have last run with TLS although their policy has never
+// had it. The credentials were then replaced by new ones from Init, which must not open the API.
+func ChooseAPITLS(ctx context.Context, network *apply.Executor, statuses []inventory.NodeStatus, requested *bool) *bool {
+	isUnset := func(policy credential.Summary) bool { return !policy.UsesAPITLS && policy.APITLSVersion == 0 }
+	own, credentialErr := network.Credential.Read()
+	current, stateErr := network.ReadState()
+	present := collections.Filter(statuses, inventory.NodeStatus.IsPresent)
+	// The caller's next step reports an error.
+	if requested != nil || credentialErr != nil || stateErr != nil || !isUnset(own.Summarize()) || 2*len(collections.Filter(present, inventory.NodeStatus.UsesAPITLS)) <= len(present) {
+		return requested
+	}
+	descriptions, _ := observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	if addresses := sortByPolicy(descriptions); len(addresses) > 0 && isUnset(*descriptions[addresses[0]].Policy) || len(addresses) == 0 && own.IsOwner() {
+		return new(true)
+	}
+	return nil
+}
+
 // SwitchAPITLS gives the hosts usesTLS, unless that is nil or their setting. Nothing else changes the setting. It takes
 // the owner and a stopped network. newAddresses are the hosts of a network that is being created.
 func SwitchAPITLS(ctx context.Context, network *apply.Executor, newAddresses []string, usesTLS *bool) error {

@@ -1,11 +1,15 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/payments/keytable"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestNodesThatExceedTheirHostsMemoryAreRefused(t *testing.T) {
@@ -27,4 +31,18 @@ func TestUpRefusesANetworkBeyondThisMachinesMemoryBeforeItDerivesKeys(t *testing
 	err := Create(t.Context(), network, UpOptions{NodeCount: 1000, AccountCount: maxAccountCount})
 	require.ErrorContains(t, err, "of memory, but this machine has")
 	require.NoFileExists(t, network.GetPath(spec.StateFileName))
+}
+
+// Clients can fill the key table up to its consensus limits, and each record stays in every validator's memory.
+func TestAcceptedHostHasTheMemoryForEveryAccountChange(t *testing.T) {
+	const nodeCount, bytesPerChange = 4, 176
+	locations := []location{{host: "a:1", site: "site0", memoryBytes: 3900 << 20}}
+	var current spec.State
+	require.NoError(t, placeGenesisNodes(&current, locations, UpOptions{NodeCount: nodeCount}))
+	changeCount := chain.MaxOpenedAccounts + keytable.MaxBorrowedReplacements + keytable.GuaranteedReplacements*(DefaultAccountCount+chain.MaxOpenedAccounts)
+	var violation error
+	if required := uint64(nodeCount * changeCount * bytesPerChange); checkMemory(&current, locations, DefaultAccountCount, nodeCount) == nil && required > locations[0].memoryBytes {
+		violation = fmt.Errorf("the account changes may take %d bytes, but the host has %d", required, locations[0].memoryBytes)
+	}
+	knownissue.ExpectFailure(t, "account-change-memory", violation)
 }

@@ -67,6 +67,7 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	}
 	statuses, wasUpgraded := observed.Nodes, network.CheckUpgraded() == nil
 	if wasUpgraded {
+		options.UsesAPITLS = access.ChooseAPITLS(ctx, network, statuses, options.UsesAPITLS)
 		if err := access.SwitchAPITLS(ctx, network, nil, options.UsesAPITLS); err != nil {
 			return nil, err
 		}

@@ -183,7 +183,7 @@ type Summary struct {
 	APITLSVersion    uint64 `json:"api_tls_version"`
 }
 
-// Summarize applies to a host.
+// Summarize applies to any holder, but only the policy of a host or the owner has all revocations.
 func (c *Credential) Summarize() Summary {
 	p := c.policy
 	return Summary{p.Version, p.getActive().Number, p.getLatest().Number, len(p.listRevocations()), p.UsesAPITLS, p.APITLSVersion}

@@ -117,6 +117,26 @@ func TestRestoreOnOneMachineKeepsTLS(t *testing.T) {
 	})
 }
 
+func TestNewCredentialsAfterALostOperatorFileKeepTLS(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		successor := a.addComputer("successor")
+		seed, err := os.ReadFile(filepath.Join(a.owners[0].directory, "account-seed"))
+		a.requireSuccess(err)
+		a.requireSuccess(os.WriteFile(filepath.Join(ensureDirectory(successor.directory), "account-seed"), seed, 0o600))
+		a.requireCommand(successor, "init")
+		for _, host := range a.listHosts(false) {
+			a.installCredential(host, filepath.Join(successor.directory, "credential.pem"))
+			findAgent(host).Signal(killSignal)
+		}
+		a.sleep(5 * time.Second)
+		a.requireCommand(successor, "attach", a.writeHostsFile(successor))
+		a.requireCommand(successor, "down")
+		a.requireCommand(successor, "up")
+		a.checkRefusals()
+		a.requireCommand(successor, "transfer", "--from", "1", "--to", "2", "--amount", "1")
+	})
+}
+
 func TestRevocationThatLosesAMergeStillReplacesTheSecrets(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		names, reconnect := a.listSpareNames(), a.disconnect(a.owners[1])
