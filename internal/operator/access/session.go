@@ -158,6 +158,7 @@ func (s *session) updateHosts(ctx context.Context) error {
 		return state, target.UpdateCredential(ctx, update)
 	})
 	s.states = states
+	s.network.CloseAgentConnections()
 	maps.Copy(s.failures, failures)
 	for address, err := range failures {
 		if errors.Is(err, credential.ErrOutdated) {

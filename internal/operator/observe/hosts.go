@@ -78,6 +78,15 @@ func (g HostGroup) ConnectAgent(address string) (*agent.Client, error) {
 	return target, nil
 }
 
+// CloseAgentConnections makes the next calls authenticate again, which they must once an agent has changed its authority.
+func (o *Observer) CloseAgentConnections() {
+	o.agentClientMutex.Lock()
+	defer o.agentClientMutex.Unlock()
+	if o.AgentClient != nil {
+		o.AgentClient.CloseIdleConnections()
+	}
+}
+
 // FindHostAddress returns the address that records have for hostID, or "".
 func FindHostAddress(records []inventory.HostRecord, hostID string) string {
 	if index := slices.IndexFunc(records, func(record inventory.HostRecord) bool { return record.ID == hostID }); index >= 0 && hostID != "" {

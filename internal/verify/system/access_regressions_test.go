@@ -179,6 +179,16 @@ func TestRemovedHostIsNotReadmittedAfterARotation(t *testing.T) {
 	})
 }
 
+func TestSyncConfirmsTheNodeOfAHostThatMissedARotation(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		host := a.listHosts(false)[0]
+		turnOn := a.turnOff(host)
+		a.requireRefusal(a.owners[0], host.getAgentAddress(), "credential", "rotate")
+		turnOn()
+		a.requireCommand(a.owners[0], "credential", "sync")
+	})
+}
+
 func TestSharedCredentialIsRevokedOnlyOnceNoNodeUsesIt(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		owner := a.owners[0]

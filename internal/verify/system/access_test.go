@@ -332,7 +332,14 @@ func (a *accessWorld) runAccessStep() {
 	case 2:
 		a.revokeConcurrently(a.drawHolders(owner))
 	case 3:
-		a.runDisturbed(owner, func() {}, "credential", "rotate")
+		if a.random.IntN(2) == 0 {
+			a.runDisturbed(owner, func() {}, "credential", "rotate")
+		} else {
+			turnOn := a.turnOff(drawElement(a.random, a.listHosts(false)...))
+			a.startCommand(owner, "credential", "rotate").wait() // It fails unless that host is revoked.
+			turnOn()
+			a.runDisturbed(owner, func() {}, drawElement(a.random, []string{"credential", "sync"}, []string{"up"})...)
+		}
 		a.attachOthers(owner)
 	case 4:
 		a.runDisturbed(owner, func() {}, "credential", "sync")
