@@ -62,6 +62,13 @@ func buildStatementRequest(account uint32, after string, limit int) (path string
 func (c *Client) GetStatement(ctx context.Context, account uint32, after string, limit int) (StatementPage, error) {
 	path, query := buildStatementRequest(account, after, limit)
 	page, err := getJSON[StatementPage](ctx, c, path, query)
+	short, err := c.shortenCursor(ctx, after, err)
+	if short != nil {
+		query.Set("after", short.text)
+		if page, err = getJSON[StatementPage](ctx, c, path, query); err == nil {
+			err = short.extendCursors(&page)
+		}
+	}
 	return matchFirstPage(page, err, account, after)
 }
 
@@ -80,6 +87,11 @@ func (c *Client) FollowStatement(ctx context.Context, account uint32, after stri
 		query.Set("follow", "true")
 		request := c.beginRequest(http.MethodGet, query)
 		response, err := c.sendRequest(ctx, http.MethodGet, path, query, nil)
+		short, err := c.shortenCursor(ctx, after, err)
+		if short != nil {
+			query.Set("after", short.text)
+			response, err = c.sendRequest(ctx, http.MethodGet, path, query, nil)
+		}
 		if err != nil {
 			yield(StatementPage{}, err)
 			return
@@ -98,6 +110,9 @@ func (c *Client) FollowStatement(ctx context.Context, account uint32, after stri
 				err = &Error{StatusCode: response.StatusCode, Code: line.Code, Message: line.Message, AcceptedHeight: line.AcceptedHeight}
 			case err == nil:
 				err = request.checkAnswer(&line.StatementPage)
+			}
+			if err == nil && short != nil {
+				err = short.extendCursors(&line.StatementPage)
 			}
 			if isFirst {
 				_, err = matchFirstPage(line.StatementPage, err, account, after)

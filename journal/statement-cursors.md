@@ -16,6 +16,8 @@
 
 On four real nodes, cursors stayed short with two upgraded, and were long on all four 2 s after the last upgrade.
 
+After a rollback, release 4 answers `malformed` to the long cursors that clients hold. The SDKs then prove the position with a request of its own, ask with the short form, and add the page's position to the new cursors. A plain HTTP client has to drop the part after the second hyphen, and send it as `position`.
+
 **The common height** is the parent of the epoch that follows the cursor's. If the chain has no such epoch, as after a second restore of one backup, nothing shows where the chains part, and the statement starts again at height 1.
 
 **Short cursors.** `HEIGHT-0` begins at a block of any chain, so a `next_cursor` of release 4 in that form cannot be checked; its first page returns a long one. Any other short cursor is refused if an epoch began at or below its height, even if that was before it was issued, since nothing says when that was.

@@ -3,7 +3,9 @@ package sdk_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -63,21 +65,34 @@ func scanStatement(t *testing.T, network *apitest.Network) (entries []entry) {
 }
 
 // A recovery continues from a block of the current chain, and a restore from one of any earlier chain. Another part of the
-// follower's program may acknowledge that first, and the program may start again with only its cursor.
+// follower's program may acknowledge that first, and the program may start again with only its cursor. From seed 6 on,
+// the network also returns to release 4 at times.
 func TestFollowerEndsWithTheStatementOfTheCurrentChain(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			runWithSDKs(t, func(t *testing.T, call driver) {
 				random, chains := rand.New(rand.NewPCG(seed, 0)), []*apitest.Network{apitest.StartForTest(t, 1)}
 				var current atomic.Pointer[apitest.Network]
 				current.Store(chains[0])
-				proxy := startServer(t, newProxy(func() string { return current.Load().Nodes[0].URL }))
+				var isRolledBack atomic.Bool
+				forwarder := newProxy(func() string { return current.Load().Nodes[0].URL })
+				proxy := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					// Release 4 refuses a cursor with a position, and issues none. The first page of a statement is left to this release.
+					after := request.URL.Query().Get("after")
+					current.Load().Nodes[0].SetRelease4Peer(isRolledBack.Load() && after != "" && after != "1-0")
+					if isRolledBack.Load() && strings.Count(after, "-") > 1 {
+						replaceAnswer(http.StatusBadRequest, `{"code":"malformed","message":"after","accepted_height":1}`)(nil).ServeHTTP(writer, request)
+					} else {
+						forwarder.ServeHTTP(writer, request)
+					}
+				}))
 				call.connect(client.Position{}, callTimeout, proxy.URL)
 				f, nonce := &follower{t: t, call: call}, uint64(0)
 				for epoch := uint32(1); epoch <= 10; epoch++ {
 					network := current.Load()
+					isRolledBack.Store(seed >= 6 && epoch%3 != 1)
 					for range 1 + random.IntN(6) {
 						var transfers []client.Transfer
 						for _, receiver := range []uint32{3, merchant, merchant, merchant}[random.IntN(4):] {

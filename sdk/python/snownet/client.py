@@ -6,10 +6,12 @@ asked for. An error counts only if it is a node's own document. Anything else is
 
 import json
 import os
+import re
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from typing import Self, TypeVar
 from urllib.parse import urlencode
 
@@ -31,6 +33,8 @@ _FIRST_ATTEMPT_TIMEOUT = 1.5
 _STREAM_TIMEOUT = 8.0
 _MAX_ATTEMPT_TIMEOUT = 40.0
 _ROUND_INTERVAL = 0.25
+
+_LONG_CURSOR = re.compile(r"([0-9]+-[0-9]+)-([0-9]+:[0-9a-f]{64}:[0-9]+)")
 
 # A document of another shape than the API's raises one of these.
 _SHAPE_ERRORS = (ValueError, KeyError, TypeError, AttributeError)
@@ -73,10 +77,11 @@ def _check_field(document: Document, name: str, expected: object) -> Document:
     return document
 
 
-def _parse_page(document: Document, account: int, after: str | None) -> StatementPage:
-    """Parses the first page that a request for the statement of `account` after the cursor `after` gets."""
-    _check_field(document, "from_height", int((after or "1").partition("-")[0]))
-    return parse_statement_page(_check_field(document, "account", account))
+def _add_position(page: StatementPage, position: str) -> StatementPage:
+    def extend_cursor(cursor: str) -> str:
+        return cursor if _LONG_CURSOR.fullmatch(cursor) else f"{cursor}-{position}"
+
+    return replace(page, entries=[replace(entry, cursor=extend_cursor(entry.cursor)) for entry in page.entries], next_cursor=extend_cursor(page.next_cursor))
 
 
 class Client:
@@ -147,15 +152,18 @@ class Client:
 
     def get_statement(self, account: int, *, after: str | None = None, limit: int = 100) -> StatementPage:
         """Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `has_more`."""
-        return self._read_answer(f"/v1/accounts/{account:d}/transfers", {"after": after, "limit": str(limit)}, lambda document: _parse_page(document, account, after))
+
+        def read_page(endpoint: str, timeout: float) -> StatementPage:
+            with closing(self._stream_pages(endpoint, account, after, {"limit": str(limit)}, timeout)) as pages:
+                return next(pages)
+
+        return self._call_endpoints(read_page, is_submission=False)
 
     def follow_statement(self, account: int, *, after: str | None = None) -> Generator[StatementEntry, None, None]:
         """Yields each entry after the cursor `after` once, and waits for new ones. If a node fails, it resumes at another."""
 
         def open_stream(endpoint: str, timeout: float) -> tuple[StatementPage, Generator[StatementPage, None, None]]:
-            parsers = iter([lambda document: _parse_page(document, account, after)])
-            url = f"{endpoint}/v1/accounts/{account:d}/transfers"
-            pages = self._stream_answers(url, {"after": after, "follow": "true"}, timeout, lambda document: next(parsers, parse_statement_page)(document))
+            pages = self._stream_pages(endpoint, account, after, {"follow": "true"}, timeout)
             return next(pages), pages
 
         while True:
@@ -186,6 +194,36 @@ class Client:
 
         return self._call_endpoints(send_once, is_submission=True)
 
+    def _stream_pages(self, endpoint: str, account: int, after: str | None, query: _Query, timeout: float) -> Generator[StatementPage, None, None]:
+        """Yields the pages of one node. Release 4 refuses a cursor with a position, so there a request of its own proves that position."""
+        url, deadline = f"{endpoint}/v1/accounts/{account:d}/transfers", time.monotonic() + timeout
+        is_first_page, proven_epoch = True, None
+
+        def parse_page(document: Document) -> StatementPage:
+            nonlocal is_first_page
+            if is_first_page:
+                _check_field(document, "from_height", int((after or "1").partition("-")[0]))
+            is_first_page, page = False, parse_statement_page(_check_field(document, "account", account))
+            if proven_epoch not in (None, document["position"].rpartition(":")[2]):
+                raise _AttemptError("the epoch changed after the cursor was proven")
+            return page if proven_epoch is None else _add_position(page, document["position"])
+
+        cursor = _LONG_CURSOR.fullmatch(after or "")
+        try:
+            yield from self._stream_answers(url, query | {"after": after}, timeout, parse_page)
+        except _AttemptError as error:
+            if error.code != "malformed" or cursor is None:
+                raise
+        assert cursor is not None
+        try:
+            proof = self._stream_answers(f"{endpoint}/v1/network", {}, deadline - time.monotonic(), dict, tracker=PositionTracker(cursor[2]))
+            with closing(proof):
+                proven_epoch = next(proof)["position"].rpartition(":")[2]
+        except _AttemptError as error:
+            error.document["resume_cursor"] = "1-0"  # That release does not say where the chains part.
+            raise
+        yield from self._stream_answers(url, query | {"after": cursor[1]}, deadline - time.monotonic(), parse_page)
+
     def _read_answer(self, path: str, query: _Query, parse: Callable[[Document], _T]) -> _T:
         return self._call_endpoints(lambda endpoint, timeout: self._request_answer(endpoint + path, query, timeout, parse), is_submission=False)
 
@@ -193,11 +231,14 @@ class Client:
         with closing(self._stream_answers(url, query, timeout, parse, body)) as answers:
             return next(answers)
 
-    def _stream_answers(self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None) -> Generator[_T, None, None]:
+    def _stream_answers(
+        self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None, tracker: PositionTracker | None = None
+    ) -> Generator[_T, None, None]:
         """Yields the proven answers of one response, the first within `timeout`, and always ends with an error."""
         if self._is_closed:
             raise SnownetError("the client is closed")
-        checked, pool = self.position, self._pool.get_value()
+        tracker = tracker or self._tracker
+        checked, pool = tracker.position, self._pool.get_value()
         url += "?" + urlencode({name: value for name, value in (query | {"position": checked}).items() if value})
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
         start_timeout(timeout)
@@ -212,7 +253,7 @@ class Client:
                     if document["confirmed"] is not True:
                         raise _AttemptError("the node is stalled")
                     answer = parse(document)
-                    if not self._tracker.add_answer(checked, document["position"]):
+                    if not tracker.add_answer(checked, document["position"]):
                         raise _AttemptError("the position changed during the request", is_on_chain=True)
                     checked = document["position"]
                     yield answer

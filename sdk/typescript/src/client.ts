@@ -21,6 +21,7 @@ const MAX_ATTEMPT_TIMEOUT_MS = 40_000;
 const ROUND_INTERVAL_MS = 250;
 // Further attempts wait before their timers start. Otherwise a burst would time out in this process's own queues, and only add connections.
 const MAX_CONCURRENT_ATTEMPTS = 256;
+const LONG_CURSOR = /^(\d+-\d+)-(\d+:[0-9a-f]{64}:\d+)$/;
 
 type Query = Record<string, string | undefined>;
 type Parser<T> = (document: Document) => T;
@@ -58,10 +59,16 @@ function checkField(document: Document, name: string, expected: string | number)
   return document;
 }
 
-/** Parses the first page that a request for the statement of `account` after the cursor `after` gets. */
-function parsePage(document: Document, account: number, after: string | undefined): StatementPage {
-  checkField(document, "from_height", Number.parseInt(after || "1"));
-  return parseStatementPage(checkField(document, "account", account));
+function addPosition(page: StatementPage, position: string): StatementPage {
+  const extendCursor = (cursor: string) => (LONG_CURSOR.test(cursor) ? cursor : `${cursor}-${position}`);
+  return { ...page, entries: page.entries.map((entry) => ({ ...entry, cursor: extendCursor(entry.cursor) })), nextCursor: extendCursor(page.nextCursor) };
+}
+
+/** Returns the first value of `answers`, and ends it. */
+async function takeFirst<T>(answers: AsyncGenerator<T, T>): Promise<T> {
+  const { value } = await answers.next();
+  await answers.return(value);
+  return value;
 }
 
 export interface ClientOptions {
@@ -140,7 +147,7 @@ export class Client {
 
   /** Returns up to `limit` entries after the cursor `after`, oldest first. A page may be short although it `hasMore`. */
   async getStatement(account: number, { after, limit = 100 }: { after?: string; limit?: number } = {}): Promise<StatementPage> {
-    return this.#readAnswer(`/v1/accounts/${encodeURIComponent(account)}/transfers`, { after, limit: `${limit}` }, (document) => parsePage(document, account, after));
+    return this.#callEndpoints(false, (endpoint, timeoutMs) => takeFirst(this.#streamPages(endpoint, account, after, { limit: `${limit}` }, timeoutMs)));
   }
 
   /** Yields each entry after the cursor `after` once, and waits for new ones. If a node fails, it resumes at another. */
@@ -148,10 +155,7 @@ export class Client {
     for (;;) {
       const openedAt = performance.now();
       let { page, pages } = await this.#callEndpoints(false, async (endpoint, timeoutMs) => {
-        const url = `${endpoint}/v1/accounts/${encodeURIComponent(account)}/transfers`;
-        let pageCount = 0;
-        const parse = (document: Document) => (pageCount++ === 0 ? parsePage(document, account, after) : parseStatementPage(document));
-        const pages = this.#streamAnswers(url, { after, follow: "true" }, timeoutMs, parse);
+        const pages = this.#streamPages(endpoint, account, after, { follow: "true" }, timeoutMs);
         return { page: (await pages.next()).value, pages };
       });
       try {
@@ -179,24 +183,45 @@ export class Client {
     };
     return this.#callEndpoints(true, (endpoint, timeoutMs) => {
       const body = JSON.stringify({ ...transaction.body, age_ms: Math.floor(performance.now() - startedAt) });
-      return this.#requestAnswer(`${endpoint}/v1/transfers`, { wait: `${SUBMISSION_WAIT_MS}ms` }, timeoutMs, parseOutcome, body);
+      return takeFirst(this.#streamAnswers(`${endpoint}/v1/transfers`, { wait: `${SUBMISSION_WAIT_MS}ms` }, timeoutMs, parseOutcome, body));
     });
   }
 
   #readAnswer<T>(path: string, query: Query, parse: Parser<T>): Promise<T> {
-    return this.#callEndpoints(false, (endpoint, timeoutMs) => this.#requestAnswer(endpoint + path, query, timeoutMs, parse));
+    return this.#callEndpoints(false, (endpoint, timeoutMs) => takeFirst(this.#streamAnswers(endpoint + path, query, timeoutMs, parse)));
   }
 
-  async #requestAnswer<T>(url: string, query: Query, timeoutMs: number, parse: Parser<T>, body?: string): Promise<T> {
-    const answers = this.#streamAnswers(url, query, timeoutMs, parse, body);
-    const { value } = await answers.next();
-    await answers.return(value);
-    return value;
+  /** Yields the pages of one node. Release 4 refuses a cursor with a position, so there a request of its own proves that position. */
+  async *#streamPages(endpoint: string, account: number, after: string | undefined, query: Query, timeoutMs: number): AsyncGenerator<StatementPage, StatementPage> {
+    const url = `${endpoint}/v1/accounts/${encodeURIComponent(account)}/transfers`;
+    const deadline = performance.now() + timeoutMs;
+    let pageCount = 0;
+    let provenEpoch: string | undefined;
+    const parsePage = (document: Document) => {
+      if (pageCount++ === 0) checkField(document, "from_height", Number.parseInt(after || "1"));
+      const page = parseStatementPage(checkField(document, "account", account));
+      if (provenEpoch === undefined) return page;
+      if (provenEpoch !== document.position.split(":")[2]) throw new AttemptError("the epoch changed after the cursor was proven");
+      return addPosition(page, document.position);
+    };
+    const [, shortCursor, position] = LONG_CURSOR.exec(after ?? "") ?? [];
+    try {
+      return yield* this.#streamAnswers(url, { ...query, after }, timeoutMs, parsePage);
+    } catch (error) {
+      if ((error as AttemptError).code !== "malformed" || position === undefined) throw error;
+    }
+    const parseEpoch = (document: Document): string => document.position.split(":")[2];
+    const proof = this.#streamAnswers(`${endpoint}/v1/network`, {}, Math.max(1, deadline - performance.now()), parseEpoch, undefined, new PositionTracker(position));
+    provenEpoch = await takeFirst(proof).catch((error) => {
+      // That release does not say where the chains part.
+      throw Object.assign(error, { resumeCursor: "1-0" });
+    });
+    return yield* this.#streamAnswers(url, { ...query, after: shortCursor }, Math.max(1, deadline - performance.now()), parsePage);
   }
 
   /** Yields the proven answers of one response, the first within `timeoutMs`, and always ends with an error. */
-  async *#streamAnswers<T>(url: string, query: Query, timeoutMs: number, parse: Parser<T>, body?: string): AsyncGenerator<T, T> {
-    let checked = this.position;
+  async *#streamAnswers<T>(url: string, query: Query, timeoutMs: number, parse: Parser<T>, body?: string, tracker = this.#tracker): AsyncGenerator<T, T> {
+    let checked = tracker.position;
     const parameters = Object.fromEntries(Object.entries({ ...query, position: checked }).filter(([, value]) => value));
     const controller = new AbortController();
     const startTimer = (delayMs: number) => setTimeout(() => controller.abort(new Error(`no answer within ${Math.round(delayMs)} ms`)), delayMs);
@@ -213,7 +238,7 @@ export class Client {
         if (document.code) throw new AttemptError(document.message);
         if (document.confirmed !== true) throw new AttemptError(document.confirmed === false ? "the node is stalled" : "the answer is not a node's");
         const answer = parse(document);
-        if (!this.#tracker.addAnswer(checked, document.position)) throw new AttemptError("the position changed during the request", { isOnChain: true });
+        if (!tracker.addAnswer(checked, document.position)) throw new AttemptError("the position changed during the request", { isOnChain: true });
         checked = document.position;
         yield answer;
         timer = startTimer(Math.max(timeoutMs, STREAM_TIMEOUT_MS));
