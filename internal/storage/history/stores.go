@@ -107,7 +107,7 @@ func openStoreSet(files vfs.FileSystem, directory string, config StoreConfig, ma
 		set.members = append(set.members, store)
 	}
 	set.ctx, set.cancel = context.WithCancel(context.Background())
-	set.isUnrecorded = isGiven && !(slices.Equal(config.URLs, recorded.URLs) && config.IsDurable == recorded.IsDurable && maps.Equal(set.config.IDs, recorded.IDs))
+	set.isUnrecorded = isGiven && (!slices.Equal(config.URLs, recorded.URLs) || config.IsDurable != recorded.IsDurable || !maps.Equal(set.config.IDs, recorded.IDs))
 	if err = set.recordConfig(); storage.IsDiskFull(err) { // A new store may be what frees the disk. UpdateStores repeats the write.
 		err = nil
 	}
