@@ -17,10 +17,7 @@ var ErrForeignRotation = errors.New("another operator's directory has begun a ro
 // Each part of a policy has its own order, so that no part is lost because another is older: the generations
 // follow compareAge, the TLS setting follows APITLSVersion, and the grants and revocations are a union.
 func (c *Credential) MergePolicies(states []HostState, abandonsRotation bool) (*Credential, error) {
-	current, retired, isPublished, err := c.decodeHostPolicies(states)
-	if err != nil {
-		return nil, err
-	}
+	current, retired, isPublished := c.decodeHostPolicies(states)
 	// MaxFunc returns the first of equals. A policy that no host has yields to one that nodes may use.
 	policies := append(slices.Clone(current), c.policy)
 	if isPublished {
@@ -74,7 +71,7 @@ type retiredPolicy struct {
 
 // decodeHostPolicies returns the policies other than that of c: those that the active authority has signed, and
 // those that only an earlier one of c has. isPublished reports whether a host has the policy of c.
-func (c *Credential) decodeHostPolicies(states []HostState) (current []policy, retired []retiredPolicy, isPublished bool, err error) {
+func (c *Credential) decodeHostPolicies(states []HostState) (current []policy, retired []retiredPolicy, isPublished bool) {
 	active, _ := findAuthority(c.contents.Authorities, c.policy.getActive().Authority)
 	isSeen := map[string]bool{}
 	for _, state := range states {
@@ -85,23 +82,24 @@ func (c *Credential) decodeHostPolicies(states []HostState) (current []policy, r
 			continue
 		}
 		decoded, err := state.Policy.decode()
-		signerIndex := slices.IndexFunc(c.contents.Authorities, func(held authority) bool { return state.Policy.isSignedBy(held.Certificate) })
+		if err != nil { // The host gets an update like any other.
+			continue
+		}
+		signer, isHeld := findAuthority(c.contents.Authorities, decoded.getActive().Authority)
 		switch {
 		case state.Policy.isSignedBy(active.Certificate):
 			current = append(current, decoded)
 		case active.Key == nil: // A legacy authority signs nothing, so the policy only shows another directory's rotation.
 			decoded.Grants, decoded.UsesAPITLS, decoded.APITLSVersion = c.policy.Grants, c.policy.UsesAPITLS, c.policy.APITLSVersion
 			current = append(current, decoded)
-		case signerIndex >= 0:
-			retired = append(retired, retiredPolicy{decoded, c.contents.Authorities[signerIndex]})
+		case isHeld && state.Policy.isSignedBy(signer.Certificate):
+			retired = append(retired, retiredPolicy{decoded, signer})
 		default:
 			continue
 		}
-		if isSeen[string(state.Policy.Encoded)] = true; err != nil {
-			return nil, nil, false, err
-		}
+		isSeen[string(state.Policy.Encoded)] = true
 	}
-	return current, retired, isPublished, nil
+	return current, retired, isPublished
 }
 
 // chooseAPITLS returns the policy with the latest TLS setting, among that of c and hostPolicies.

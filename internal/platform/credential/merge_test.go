@@ -52,7 +52,7 @@ func TestMergeKeepsTheLatestTLSSetting(t *testing.T) {
 }
 
 func TestHostRefusesARotationThatDropsARevocation(t *testing.T) {
-	first, shop := issue(NewOwner(), "shop", Client)
+	first, shop := issue(rotate(NewOwner()).RetainAuthorities([]string{"other:1"}), "shop", Client)
 	revoking, bank := issue(requireValue(first.Revoke("shop")), "bank", Client)
 	host, rotated := revoking.IssueHost(SharedHostName), rotate(first)
 	_, err := sendUpdate(rotated, host)
