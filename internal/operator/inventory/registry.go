@@ -96,6 +96,13 @@ func (r Registry) UpdateHosts(records []HostRecord) []HostRecord {
 	for _, record := range updated {
 		isListed[record.ID], isListed[record.Address] = true, true
 	}
+	for index, record := range updated {
+		if record.ID == "" { // It has not answered this directory, but its later removal must apply.
+			if hostIDs := r.listHostsAt(record.Address); len(hostIDs) == 1 && !isListed[hostIDs[0]] {
+				updated[index].ID, isListed[hostIDs[0]] = hostIDs[0], true
+			}
+		}
+	}
 	for _, hostID := range slices.Sorted(maps.Keys(r.Hosts)) {
 		if entry := r.Hosts[hostID]; !entry.IsRemoved && !isListed[hostID] && !isListed[entry.Address] {
 			isListed[entry.Address] = true
@@ -106,6 +113,16 @@ func (r Registry) UpdateHosts(records []HostRecord) []HostRecord {
 		return records
 	}
 	return updated
+}
+
+// listHostsAt returns the IDs of the hosts that have address, and are not removed.
+func (r Registry) listHostsAt(address string) (hostIDs []string) {
+	for hostID, entry := range r.Hosts {
+		if entry.Address == address && !entry.IsRemoved {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	return hostIDs
 }
 
 // NameSet holds launcher names, as the ranges of their indexes.

@@ -64,3 +64,10 @@ func TestHostThatHasNeverAnsweredIsRemovedByItsAddress(t *testing.T) {
 	registry := Registry{}.RegisterHosts(nil, []HostRecord{kept, silent}).RegisterHosts([]HostRecord{kept, {Address: silent.Address}}, []HostRecord{kept})
 	require.Equal(t, []HostRecord{kept}, registry.UpdateHosts([]HostRecord{kept, silent}))
 }
+
+func TestHostThatWasSilentDuringAnAttachFollowsItsRemoval(t *testing.T) {
+	records := []HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}}
+	registry := Registry{}.RegisterHosts(nil, records)
+	attached := registry.UpdateHosts([]HostRecord{records[0], {Address: "b:1"}})
+	require.Equal(t, records[:1], registry.RegisterHosts(records, records[:1]).UpdateHosts(attached))
+}
