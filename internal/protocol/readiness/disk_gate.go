@@ -189,18 +189,26 @@ func (g *Gates) updateDiskGate() {
 
 // hasEnoughWitnesses reports whether enough peers have had the chance to expose an old disk. In a
 // roster too small for the slack, that is a quorum and, for up to witnessTimeout, every unsuspected member.
+// A cold start waits that long for every member.
 func (g *Gates) hasEnoughWitnesses() bool {
 	disk, members, size := &g.disk, g.peers.GetRoster(), g.peers.GetSpan().Size
+	minCount := snow.GetQuorumSize(g.step.Parameters.Theta, size)
 	if size >= minRosterWithSlack {
-		return disk.witnesses.Count() >= min(size/2+1, witnessSampleSize)
+		minCount = min(size/2+1, witnessSampleSize)
 	}
-	if disk.witnesses.Count() < snow.GetQuorumSize(g.step.Parameters.Theta, size) {
+	if disk.witnesses.Count() < minCount {
 		return false
 	}
 	if disk.witnessDeadline == 0 {
 		if disk.witnessDeadline = g.step.Now + witnessTimeout; g.hasServed {
 			disk.witnessDeadline = g.step.Now + resumedWitnessTimeout
 		}
+	}
+	// Witnesses that are starting too may have been restored too, and a slow member looks like a stopped one.
+	if !g.hasServed && disk.checkedWitnesses.Count() < witnessSampleSize && !g.hasWitnessOfEveryQuorum() {
+		return g.step.AwaitDeadline(disk.witnessDeadline)
+	} else if size >= minRosterWithSlack {
+		return true
 	}
 	// A pause makes every peer a suspect, so each first gets the time that it would get after a start.
 	awaitsSuspects := disk.closedAt > 0 && !g.step.AwaitDeadline(disk.closedAt+max(liveness.MinTimeout, g.peers.GetAnswerTimeout()))

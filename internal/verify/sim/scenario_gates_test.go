@@ -137,12 +137,16 @@ func TestOneWitnessKeepsAnOldDiskFromEveryHeightOfItsLostVotes(t *testing.T) {
 }
 
 // restoreTwoOfSix stops n0 and n1, lets the others accept blocks, and then runs n0 and n1 with old disks of n2 and n3.
+// In a larger cluster, each pair is a third of the nodes.
 func (c *Cluster) restoreTwoOfSix(isRecognizedAsCopy bool) {
-	absent, restored := c.nodes[:2], c.nodes[2:4]
+	absent, restored := c.nodes[:len(c.nodes)/3], c.nodes[len(c.nodes)/3:len(c.nodes)/3*2]
 	for _, n := range absent {
 		n.crash()
 	}
-	oldDisks := []*disk{restored[0].disk.clone(), restored[1].disk.clone()}
+	var oldDisks []*disk
+	for _, n := range restored {
+		oldDisks = append(oldDisks, n.disk.clone())
+	}
 	c.requireProgress(10, 5*time.Second)
 	for _, n := range c.nodes {
 		n.kill()
@@ -231,11 +235,29 @@ func TestBlockLevelRestoreOfAThirdOfTheRosterIsReported(t *testing.T) {
 	})
 }
 
+func TestBlockLevelRestoreBesideDistantWitnessesAcceptsNoRival(t *testing.T) {
+	for _, nodeCount := range []int{6, 12, 30} {
+		for _, delay := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprintf("nodes=%d/delay=%s", nodeCount, delay), func(t *testing.T) {
+				runScenario(t, 1, nodeCount, func(t *testing.T, c *Cluster) {
+					c.restoreTwoOfSix(false)
+					for _, witness := range c.nodes[nodeCount/3*2:] {
+						witness.degradation.delay = delay
+						witness.start()
+					}
+					c.runFor(10 * time.Second)
+					require.NoError(t, c.checker.violation)
+				})
+			})
+		}
+	}
+}
+
 func TestBlockLevelRestoreBesideSlowWitnessesIsReported(t *testing.T) {
 	runScenario(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
 		for _, witness := range c.nodes[4:] {
-			witness.degradation.delay = 2 * time.Second
+			witness.degradation.delay = 3 * time.Second
 			witness.start()
 		}
 		c.requireReportedFork(t)
