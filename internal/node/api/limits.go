@@ -54,6 +54,8 @@ const (
 	maxLargeBodies  = 32
 	// An account page holds about 7 MB.
 	maxAccountPages = 4
+	// A read of traces holds under 1 MB.
+	maxTraceReads = 8
 )
 
 // Timeouts. A connection that exceeds one of the first four is closed.

@@ -153,8 +153,12 @@ func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (
 	return network, nil
 }
 
-func (s *Server) getStatus(context.Context, *struct{}) (*response[client.Status], error) {
-	return &response[client.Status]{s.backend.GetStatus()}, nil
+func (s *Server) getStatus(ctx context.Context, _ *struct{}) (*response[client.Status], error) {
+	var status client.Status
+	if err := s.statusBudget.RunLookup(ctx, func() { status = s.backend.GetStatus() }); err != nil {
+		return nil, s.convertError(err)
+	}
+	return &response[client.Status]{status}, nil
 }
 
 func (s *Server) checkAlive(context.Context, *struct{}) (*response[client.Readiness], error) {

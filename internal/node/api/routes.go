@@ -68,7 +68,7 @@ func (s *Server) buildConfig() huma.Config {
 		switch typed := body.(type) {
 		case *apiError:
 			s.completeError(typed, ctx.SetHeader)
-		case client.Block, client.AccountPage, client.AccountChangePage, client.Roster:
+		case client.Block, client.AccountPage, client.AccountChangePage, client.Roster, client.BlockTraces:
 			if data, err := s.encodeLargeRead(ctx.Context(), body); err == nil {
 				return data, nil
 			}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
@@ -68,13 +70,15 @@ type Server struct {
 	publishMutex sync.Mutex
 	state        atomic.Pointer[publishedState]
 	waiters      *waiterTable
-	// budget is for submissions, and readBudget for blocks and other large reads.
+	// budget is for submissions, readBudget for blocks and other large reads, and statusBudget for the status, which must not wait for either.
 	budget, readBudget *checkBudget
+	statusBudget       LookupBudget
+	largePages         *semaphore.Weighted
 	streamTurnFactor   int
 	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
-	statementReads, statementStreams                                                            *concurrencyLimit
+	statementReads, statementStreams, traceReads                                                *concurrencyLimit
 	blockStreams, peerBlockStreams, blockReads, peerBlockReads                                  *concurrencyLimit
 }
 
@@ -91,6 +95,8 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		name: config.Name, verify: config.Verify, backend: config.Backend, access: config.Access, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
+		statusBudget: NewLookupBudget(runtime.GOMAXPROCS(0)), largePages: semaphore.NewWeighted(maxLargePages),
+		traceReads:       newConcurrencyLimit("trace reads", maxTraceReads, minRequestIdleTime),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
 		lookups:          newLookupLimit("look-ups of settled nonces"),

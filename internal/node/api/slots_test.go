@@ -177,7 +177,7 @@ func TestStreamEndsCleanlyAfterALongSilence(t *testing.T) {
 func TestLargeReadsWaitForTheirCPUBudget(t *testing.T) {
 	runWithPipeServer(t, func(t *testing.T, p *pipeServer) {
 		p.PublishState(State{AcceptedHeight: 1, Health: client.HealthServing, ServesReads: true})
-		for _, path := range []string{"/v1/blocks?from=1&to=1", "/v1/blocks/1", "/v1/accounts"} {
+		for _, path := range []string{"/v1/blocks?from=1&to=1", "/v1/blocks/1", "/v1/accounts", "/v1/traces?from=1&to=1", "/v1/accounts/0/transfers"} {
 			startedAt := time.Now()
 			for range 2 {
 				p.readBudget.cpuTime.ReserveN(startedAt, int(checkBurst))

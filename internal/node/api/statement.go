@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -23,6 +24,9 @@ const (
 	statementKeepAliveInterval = 5 * time.Second
 	maxStatementReads          = 32
 	maxStatementStreams        = 1024
+	// A stream holds its page until its client has read it, and a page of 1,000 transfers takes 0.5 MB. So only maxLargePages
+	// streams at a time have one of over smallPageSize transfers.
+	smallPageSize, maxLargePages = 64, 32
 )
 
 // statementQuery is the request of GET /v1/accounts/{index}/transfers.
@@ -102,7 +106,11 @@ func (s *Server) getStatement(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	defer held.release()
-	page, err := s.readStatementPage(ctx, &query, admitted)
+	pageSize := query.limit
+	if query.follows {
+		pageSize = min(pageSize, smallPageSize)
+	}
+	page, err := s.readStatementPage(ctx, &query, admitted, pageSize)
 	if held.setIdle(true); err != nil {
 		return err
 	}
@@ -110,27 +118,47 @@ func (s *Server) getStatement(writer http.ResponseWriter, request *http.Request)
 	defer output.finish()
 	if !query.follows || request.Method == http.MethodHead {
 		writer.Header().Set("Content-Type", "application/json")
-		output.writeLine(page)
+		output.writeLine(page.encoded)
 		return nil
 	}
 	s.followStatement(ctx, output, held, &query, admitted, page)
 	return nil
 }
 
+// statementPage is the JSON of a client.StatementPage.
+type statementPage struct {
+	encoded       json.RawMessage
+	transferCount int
+}
+
 // followStatement writes page and those after it, until the client has gone or an error is the last line.
-func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *slot, query *statementQuery, admitted State, page client.StatementPage) {
+func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *slot, query *statementQuery, admitted State, page statementPage) {
+	isLarge := false
+	releaseLargePage := func() {
+		if isLarge {
+			s.largePages.Release(1)
+		}
+		isLarge = false
+	}
+	defer releaseLargePage()
 	for writtenAt := (time.Time{}); ; {
-		if len(page.Transfers) > 0 || time.Since(writtenAt) >= statementKeepAliveInterval {
-			if output.writeLine(page); !output.flush() {
+		if page.transferCount > 0 || time.Since(writtenAt) >= statementKeepAliveInterval {
+			if output.writeLine(page.encoded); !output.flush() {
 				return
 			}
 			writtenAt = time.Now()
 		}
+		page.encoded = nil
+		releaseLargePage()
 		held.setIdle(query.after.next.Height > s.getState().AcceptedHeight+1) // Such a stream may not notice that its client has gone.
 		state, err := s.waitForHeight(ctx, query.after.next.Height)
 		if err = cmp.Or(ctx.Err(), err); err == nil {
+			pageSize := query.limit
+			if isLarge = page.transferCount >= smallPageSize && s.largePages.TryAcquire(1); !isLarge {
+				pageSize = min(pageSize, smallPageSize)
+			}
 			state.Epoch = admitted.Epoch
-			page, err = s.readStatementPage(ctx, query, state)
+			page, err = s.readStatementPage(ctx, query, state, pageSize)
 		}
 		if held.setIdle(true); err != nil {
 			failure := s.convertError(err)
@@ -141,12 +169,11 @@ func (s *Server) followStatement(ctx context.Context, output *lineWriter, held *
 	}
 }
 
-// readStatementPage reads up to state.AcceptedHeight, and advances query.after. A failure after the first transfer only ends the page.
-func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, state State) (client.StatementPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+// readStatementPage reads at most size transfers up to state.AcceptedHeight, and advances query.after. A failure after the first transfer only ends the page.
+func (s *Server) readStatementPage(requestCtx context.Context, query *statementQuery, state State, size int) (page statementPage, err error) {
+	ctx, cancel := context.WithTimeout(requestCtx, statementTimeout)
 	defer cancel()
-	statement := chain.Statement{Account: query.account, LastHeight: state.AcceptedHeight, Limit: query.limit, Next: query.after.next}
-	var err error
+	statement := chain.Statement{Account: query.account, LastHeight: state.AcceptedHeight, Limit: size, Next: query.after.next}
 	for startedAt := time.Now(); err == nil && !statement.IsFinished() && (len(statement.Entries) == 0 || time.Since(startedAt) < statementPageTime); {
 		if err = s.backend.ExtendStatement(ctx, &statement); err == nil && !statement.IsFinished() && ctx.Err() != nil {
 			err = fmt.Errorf("%w: no archive node has indexed the blocks from height %d on, and their scan takes too long", ErrUnavailable, statement.Next.Height)
@@ -154,8 +181,20 @@ func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, s
 	}
 	latest := s.getState().State
 	if epochErr := checkEpoch(latest, state.Epoch); epochErr != nil || err != nil && len(statement.Entries) == 0 {
-		return client.StatementPage{}, cmp.Or(epochErr, err)
+		return page, cmp.Or(epochErr, err)
 	}
+	page.transferCount = len(statement.Entries)
+	encodePage := func() { page.encoded, err = json.Marshal(s.describeStatement(query, &statement, state, latest)) }
+	if page.transferCount == 0 { // Every stream has such a page for each block.
+		encodePage()
+		return page, err
+	}
+	turnErr := s.readBudget.runTurn(requestCtx, encodePage)
+	return page, cmp.Or(turnErr, err)
+}
+
+// describeStatement returns the page of a statement that was read under state, and advances query.after.
+func (s *Server) describeStatement(query *statementQuery, statement *chain.Statement, state, latest State) client.StatementPage {
 	next := cursor{next: statement.Next}
 	if s.issuesPositions(query.after) {
 		next.position = state.getChainView().Position
@@ -174,5 +213,5 @@ func (s *Server) readStatementPage(ctx context.Context, query *statementQuery, s
 		page.Transfers[index].Status, page.Transfers[index].Reason = describeOutcome(entry.Outcome)
 	}
 	query.after = next
-	return page, nil
+	return page
 }

@@ -11,10 +11,15 @@ type traceRange struct {
 	To   uint64 `query:"to" required:"true" doc:"The last height. One request has at most 512."`
 }
 
-func (s *Server) listTraces(_ context.Context, heights *traceRange) (*response[client.BlockTraces], error) {
+func (s *Server) listTraces(ctx context.Context, heights *traceRange) (*response[client.BlockTraces], error) {
 	if heights.From > heights.To || heights.To-heights.From >= client.MaxTracedHeights {
 		return nil, newMalformedError("from %d and to %d must name 1 to %d heights", heights.From, heights.To, client.MaxTracedHeights)
 	}
+	held, err := s.traceReads.acquireForRequest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer held.setIdle(true) // The rest is the client's reading.
 	traces := client.BlockTraces{Name: s.name, Traces: []client.BlockTrace{}, AcceptedHeight: s.getState().AcceptedHeight}
 	if s.listBlockTraces != nil {
 		traces.Traces = append(traces.Traces, s.listBlockTraces(heights.From, heights.To)...)
