@@ -64,7 +64,26 @@ func Attach(ctx context.Context, network *apply.Executor, path string, hostAddre
 		if err != nil {
 			return err
 		}
+		if err := forgetRemovedSilentHosts(ctx, network, current.Hosts); err != nil {
+			return err
+		}
 		return access.MergeHostPolicies(ctx, network)
+	})
+}
+
+// forgetRemovedSilentHosts drops those of records that have given no ID, and whose address the registry has only as removed.
+// An operator file may be older than that removal.
+func forgetRemovedSilentHosts(ctx context.Context, network *apply.Executor, records []inventory.HostRecord) error {
+	if !slices.ContainsFunc(records, func(record inventory.HostRecord) bool { return record.ID == "" }) {
+		return nil
+	} else if err := network.AdoptChanges(ctx); err != nil {
+		return err
+	}
+	return updateHosts(ctx, network, func(current *spec.State) error {
+		current.SetHosts(collections.Filter(current.Hosts, func(record inventory.HostRecord) bool {
+			return record.ID != "" || !current.Registry.IsRemovedAddress(record.Address)
+		}))
+		return nil
 	})
 }
 

@@ -58,6 +58,18 @@ func TestAttachForgetsTheHostsOfTheNetworkBeforeARestore(t *testing.T) {
 	runDown(t, network)
 }
 
+func TestAttachOfAnEarlierOperatorFileOmitsARemovedDeadHost(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	kept, dead := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, kept, dead)
+	stale := attachNetwork(t, network)
+	dead.stop()
+	_, err := RemoveHosts(t.Context(), network, []string{dead.address}, true)
+	require.NoError(t, err)
+	runDown(t, attachNetwork(t, stale))
+}
+
 func TestUpgradeMovesAMemberThatMissedItsDrain(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 3})

@@ -125,6 +125,18 @@ func (r Registry) listHostsAt(address string) (hostIDs []string) {
 	return hostIDs
 }
 
+// IsRemovedAddress reports whether address is that of a removed host, and of no other.
+func (r Registry) IsRemovedAddress(address string) (isRemoved bool) {
+	for _, entry := range r.Hosts {
+		if entry.Address == address {
+			if isRemoved = entry.IsRemoved; !isRemoved {
+				break
+			}
+		}
+	}
+	return isRemoved
+}
+
 // NameSet holds launcher names, as the ranges of their indexes.
 type NameSet []interval.Range
 
