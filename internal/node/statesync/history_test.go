@@ -1,8 +1,12 @@
 package statesync
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
@@ -78,6 +82,41 @@ func TestReadAsksAnArchiveNodeThatHasJustReturned(t *testing.T) {
 	network.intercept = nil
 	_, err = history.ReadBlock(t.Context(), 3)
 	require.NoError(t, err)
+}
+
+func TestReadsOfAMissingBlockDelayNoOtherRead(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		const readTimeout, pollInterval = 3 * time.Second, 200 * time.Millisecond
+		c := newTestChain(199, 0)
+		node, _, archive := network.addPeer(c, 195, 199), network.addPeer(c, 10, 199), network.addPeer(c, 1, 199)
+		archive.Archive = true
+		node.registerPeers()
+		node.client.network = slowLink{node, func(ctx context.Context, from chain.ValidatorID, _ string) error {
+			if from == archive.ID {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		history := NewRemoteHistory(node.client)
+		readBlock := func(height uint64) error {
+			ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
+			defer cancel()
+			_, err := history.ReadBlock(ctx, height)
+			return err
+		}
+		var group sync.WaitGroup
+		defer group.Wait()
+		require.NoError(t, readBlock(190))
+		for height := uint64(40); height < 190; height += 2 {
+			group.Go(func() { assert.Error(t, readBlock(3)) })
+			group.Go(func() {
+				startedAt := time.Now()
+				assert.NoError(t, readBlock(height))
+				assert.Less(t, time.Since(startedAt), queryTimeout)
+			})
+			time.Sleep(pollInterval)
+		}
+	})
 }
 
 func TestReadFindsTheCopyOfABlockThatItsSurveyedHolderHasPruned(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type RemoteHistory struct {
 	// surveySlot is held during a survey, so that concurrent reads share it.
 	surveySlot *semaphore.Weighted
 	lastSurvey atomic.Pointer[sharedSurvey]
+	// retrySlot limits the surveys after failed downloads to one at a time.
+	retrySlot *semaphore.Weighted
 
 	blocks  batchCache[chain.ExecutedBlock]
 	bodies  batchCache[chain.ExecutedBlock]
@@ -57,6 +60,7 @@ type RemoteHistory struct {
 func NewRemoteHistory(client *Client) *RemoteHistory {
 	return &RemoteHistory{
 		surveySlot: semaphore.NewWeighted(1),
+		retrySlot:  semaphore.NewWeighted(1),
 		client:     client,
 		blocks:     batchCache[chain.ExecutedBlock]{needsOutcomes: true, getID: func(block chain.ExecutedBlock) chain.Hash { return block.ID }},
 		headers:    batchCache[linkedHeader]{getID: func(header linkedHeader) chain.Hash { return header.id }},
@@ -107,15 +111,32 @@ func readRemote[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[
 	if isCached {
 		return item, nil
 	}
-	peers := h.getSurvey(ctx, height, time.Time{})
+	calledAt := time.Now()
+	shared := h.getSurvey(ctx, height)
+	peers, asked := shared.survey, shared.listHolders(height, height)
+	if len(asked) == 0 && shared.startedAt.Before(calledAt) && !h.client.haveArchivesReplied(peers) {
+		// An archive node may have returned since the shared survey asked it.
+		if others := h.surveyOthers(ctx, height, slices.Collect(maps.Keys(peers.summaries))); requireHolder(height)(others) {
+			peers = others
+		}
+	}
 	item, err = readFromHolders(ctx, h, cache, height, peers, fetch)
 	// The holders may have pruned the block since the survey, because another node has copied it.
-	if asked := peers.listHolders(height, height); err != nil && len(asked) > 0 && ctx.Err() == nil && !errors.Is(err, p2p.ErrBusy) {
-		if others := h.getSurvey(ctx, height, time.Now()).excludePeers(asked); len(others.listHolders(height, height)) > 0 {
+	if err != nil && len(asked) > 0 && !errors.Is(err, p2p.ErrBusy) && ctx.Err() == nil && h.retrySlot.Acquire(ctx, 1) == nil {
+		others := h.surveyOthers(ctx, height, asked)
+		if h.retrySlot.Release(1); requireHolder(height)(others) {
 			return readFromHolders(ctx, h, cache, height, others, fetch)
 		}
 	}
 	return item, err
+}
+
+// surveyOthers searches the look-up peers other than excluded for a holder of height. It does not take surveySlot, so
+// its wait for a silent peer delays no read of another block.
+func (h *RemoteHistory) surveyOthers(ctx context.Context, height uint64, excluded []chain.ValidatorID) survey {
+	others := slices.DeleteFunc(slices.Clone(h.client.getLookupPeers()), func(peer chain.ValidatorID) bool { return slices.Contains(excluded, peer) })
+	peers, _ := h.client.takeSurveyUntil(ctx, others, requireHolder(height)) // The caller reports a missing holder.
+	return peers
 }
 
 func readFromHolders[T any](ctx context.Context, h *RemoteHistory, cache *batchCache[T], height uint64, peers survey, fetch rangeFetchFunc[T]) (item T, err error) {
@@ -172,34 +193,29 @@ type sharedSurvey struct {
 	isExhaustive bool
 }
 
-// getSurvey returns a recent survey, begun from notBefore on, that has a holder of height or else waited for every peer. An archive
-// node that it lacks was asked after this call began, since one that was down may have returned. It is empty if no peer answered.
-func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64, notBefore time.Time) survey {
-	hasHolder, calledAt := requireHolder(height), time.Now()
-	isRecent := func(last *sharedSurvey, lifetime time.Duration) bool {
-		return last != nil && !last.startedAt.Before(notBefore) && time.Since(last.takenAt) <= lifetime
-	}
+// getSurvey returns a recent survey that has a holder of height or else waited for every peer. It is empty if no peer answered.
+func (h *RemoteHistory) getSurvey(ctx context.Context, height uint64) *sharedSurvey {
+	hasHolder := requireHolder(height)
 	if !h.surveySlot.TryAcquire(1) {
 		// The survey in progress may wait for a silent holder of another height.
-		if last := h.lastSurvey.Load(); isRecent(last, lookupSampleLifetime+queryTimeout) && hasHolder(last.survey) {
-			return last.survey
+		if last := h.lastSurvey.Load(); last != nil && time.Since(last.takenAt) <= lookupSampleLifetime+queryTimeout && hasHolder(last.survey) {
+			return last
 		}
 		if h.surveySlot.Acquire(ctx, 1) != nil {
-			return survey{}
+			return &sharedSurvey{startedAt: time.Now()}
 		}
 	}
 	defer h.surveySlot.Release(1)
-	if last := h.lastSurvey.Load(); isRecent(last, lookupSampleLifetime) {
-		if hasHolder(last.survey) || last.isExhaustive && (!last.startedAt.Before(calledAt) || h.client.haveArchivesReplied(last.survey)) {
-			return last.survey
-		}
+	if last := h.lastSurvey.Load(); last != nil && time.Since(last.takenAt) <= lookupSampleLifetime && (last.isExhaustive || hasHolder(last.survey)) {
+		return last
 	}
 	startedAt := time.Now()
 	peers, _ := h.client.takeSurveyUntil(ctx, h.client.getLookupPeers(), hasHolder) // The caller names the peers that are missing.
+	taken := &sharedSurvey{peers, startedAt, time.Now(), !hasHolder(peers)}
 	if ctx.Err() == nil {
-		h.lastSurvey.Store(&sharedSurvey{peers, startedAt, time.Now(), !hasHolder(peers)})
+		h.lastSurvey.Store(taken)
 	}
-	return peers
+	return taken
 }
 
 // batchCache holds the newest runs of items with consecutive heights.
