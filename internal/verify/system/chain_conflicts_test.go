@@ -126,16 +126,16 @@ func (w *world) declareDestroyed(random *rand.Rand) {
 	var repairs []func()
 	kind, errno := random.IntN(4), drawElement(random, syscall.EROFS, syscall.ENOSPC)
 	// A full disk is still readable, so its node may be in the new roster.
-	failDisk := func(target *computer, path string) {
-		repairs = append(repairs, target.SetDiskFault(path, machine.DiskFault{Errno: errno}), w.disturbMachine(target))
+	failDisk := func(scope nodeScope, path string) {
+		repairs = append(repairs, scope.machine.SetDiskFault(path, machine.DiskFault{Errno: errno}), w.disturbNodes(scope))
 	}
 	for _, directory := range named {
 		if directory.machine.isDiskReplaced.Store(true); kind == 0 {
 			repairs = append(repairs, w.unmount(directory.machine, directory.getDataPath()))
 		} else if kind == 1 && directory.machine != directories[0].machine {
-			failDisk(directory.machine, directory.machine.directory)
+			failDisk(nodeScope{machine: directory.machine.Machine}, directory.machine.directory)
 		} else if kind == 2 {
-			failDisk(directory.machine, directory.getDataPath())
+			failDisk(nodeScope{directory.machine.Machine, directory.name}, directory.getDataPath())
 		}
 	}
 	finished := w.startCommand(operator, w.formatRecovery(append([]string{"--timeout=1m", "--destroyed"}, listNames(named)...)...)...)

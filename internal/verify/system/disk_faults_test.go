@@ -50,12 +50,23 @@ func (w *world) drawNodeDirectory(random *rand.Rand) (drawn nodeDirectory, isFou
 
 // disturbMachine keeps the nodes of target from counting as up until the result is called.
 func (w *world) disturbMachine(target *computer) (endDisturbance func()) {
+	return w.disturbNodes(nodeScope{machine: target.Machine})
+}
+
+// nodeScope selects the node called name on machine, or all of its nodes if name is empty.
+type nodeScope struct {
+	machine *machine.Machine
+	name    string
+}
+
+// disturbNodes is disturbMachine for the nodes in scope.
+func (w *world) disturbNodes(scope nodeScope) (endDisturbance func()) {
 	w.noteNodeDeath()
 	w.changeEpisode(func(e *episodeState) {
 		e.hasDiskFault = true
-		e.disturbanceCounts[target.Machine]++
+		e.disturbanceCounts[scope]++
 	})
-	return func() { w.changeEpisode(func(e *episodeState) { e.disturbanceCounts[target.Machine]-- }) }
+	return func() { w.changeEpisode(func(e *episodeState) { e.disturbanceCounts[scope]-- }) }
 }
 
 func (w *world) degradeDisk(random *rand.Rand, errno syscall.Errno) {

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"rowena.example/snownet/internal/verify/system/machine"
 )
 
 // action is a command, a fault or a sequence of them. Its faults have ended when run returns.
@@ -55,8 +53,8 @@ type episodeState struct {
 	latencyExemptionCount int
 	// endExemptions belong to the faults that last until the remedies heal them.
 	endExemptions []func()
-	// disturbanceCounts has the number of faults on each machine's disk.
-	disturbanceCounts map[*machine.Machine]int
+	// disturbanceCounts has the number of disk faults in each scope.
+	disturbanceCounts map[nodeScope]int
 	// unfinishedCommands are repeated among the remedies.
 	unfinishedCommands []func()
 }
@@ -129,7 +127,7 @@ func (w *world) resetEpisode(actionCount int) {
 	}
 	w.runLocked(func() {
 		w.hasLostDisk = w.hasLostDisk || w.episode.destroyedDiskCount > 0
-		w.episode, w.blocks.endangered = episodeState{actionCount: actionCount, disturbanceCounts: map[*machine.Machine]int{}}, nil
+		w.episode, w.blocks.endangered = episodeState{actionCount: actionCount, disturbanceCounts: map[nodeScope]int{}}, nil
 		w.episode.hasDiskFault, w.episode.needsOperator = len(w.blocks.damagedLabels) > 0, len(w.blocks.damagedLabels) > 0
 		for _, target := range w.computers {
 			target.isDiskReplaced.Store(false)

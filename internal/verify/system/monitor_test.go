@@ -62,7 +62,8 @@ func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool
 		if status.Health != previous.Health || status.Voting != previous.Voting {
 			w.writeLine("test", "%s is %q at height %d, voting: %t, roster size %d: %s", running.config.Name, status.Health, status.AcceptedHeight, status.Voting, status.RosterSize, status.Reason)
 		}
-		isDisturbed = isDisturbed || w.episode.disturbanceCounts[running.Machine] > 0 || !status.Member || status.Health == client.HealthDraining || status.Health == client.HealthDiverged
+		faultCount := w.episode.disturbanceCounts[nodeScope{machine: running.Machine}] + w.episode.disturbanceCounts[nodeScope{running.Machine, running.config.Name}]
+		isDisturbed = isDisturbed || faultCount > 0 || !status.Member || status.Health == client.HealthDraining || status.Health == client.HealthDiverged
 		running.status, running.isUp = status, !isDisturbed && (running.isUp || status.Voting && status.Health == client.HealthServing)
 		isUp = running.isUp
 		if status.Health == client.HealthDiverged && !w.hasRunFaultyRelease && w.episode.destroyedDiskCount == 0 && len(w.chain.epochStarts) == 0 {

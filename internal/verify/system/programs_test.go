@@ -204,9 +204,12 @@ func (w *world) listRunningNodes() []*nodeProcess {
 	})
 }
 
-// findProcess returns the latest process of a node that has run.
+// findProcess returns the latest process of a node that has run. It prefers a live one, since a superseded copy may have started later.
 func (w *world) findProcess(name string) *nodeProcess {
 	started := filterSlice(readLocked(w, func() []*nodeProcess { return w.nodes }), func(other *nodeProcess) bool { return !other.isRestored && other.config.Name == name })
+	if live := filterSlice(started, func(other *nodeProcess) bool { return !isClosed(other.Exited()) }); len(live) > 0 {
+		started = live
+	}
 	return started[len(started)-1]
 }
 

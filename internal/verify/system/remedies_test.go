@@ -280,14 +280,14 @@ func (w *world) adoptUnavailableDisks(status networkStatus, run func(...string) 
 }
 
 // undecodableLabelPattern matches the data directory of a label that a command cannot read.
-var undecodableLabelPattern = regexp.MustCompile(`decode (\S+/data)\S*/label`)
+var undecodableLabelPattern = regexp.MustCompile(`decode (\S+/data)\S*/label|(\S+/data)\S*/label is damaged`)
 
 // removeUndecodableLabels follows the error of finished, if that names a label which a fault has damaged. The status
 // classifies no directory of a node without a record.
 func (w *world) removeUndecodableLabels(finished *command) (isRemoved bool) {
 	match := undecodableLabelPattern.FindStringSubmatch(finished.getErrorText())
-	if isRemoved = match != nil && w.isDamaged(match[1]); isRemoved {
-		w.removeLabels(match[1])
+	if isRemoved = match != nil && w.isDamaged(cmp.Or(match[1:]...)); isRemoved {
+		w.removeLabels(cmp.Or(match[1:]...))
 	}
 	return isRemoved
 }

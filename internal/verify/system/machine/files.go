@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -228,6 +229,10 @@ func (f fileSystem) SyncDirectory(path string) error {
 func (f fileSystem) Lock(path string) (io.Closer, error) {
 	var lock io.Closer
 	err := f.change(vfs.CreateOperation, path, func(*Machine) (err error) {
+		// A pause defers a Close but not this call, which must not conflict with a lock that its caller has released.
+		if released, isFound := f.process.releasedLocks[path]; isFound {
+			_ = released.Close() // A second Close has no effect.
+		}
 		if lock, err = f.OS.Lock(path); err == nil {
 			f.process.resources[lock] = true
 		}
@@ -236,7 +241,7 @@ func (f fileSystem) Lock(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fileLock{lock, f.process}, nil
+	return fileLock{lock, f.process, path}, nil
 }
 
 func (f fileSystem) LockExisting(path string) (io.Closer, error) {
@@ -253,15 +258,21 @@ func (f fileSystem) LockExisting(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fileLock{lock, f.process}, nil
+	return fileLock{lock, f.process, path}, nil
 }
 
 type fileLock struct {
 	lock    io.Closer
 	process *Process
+	path    string
 }
 
-func (l fileLock) Close() error { return l.process.closeResource(l.lock) }
+func (l fileLock) Close() error {
+	return cmp.Or(l.process.runLocked(func() error {
+		l.process.releasedLocks[l.path] = l.lock
+		return nil
+	}), l.process.closeResource(l.lock))
+}
 
 func (f fileSystem) GetFreeBytes(directory string) (freeBytes int64, err error) {
 	err = f.read(directory, func() error {

@@ -80,6 +80,20 @@ func TestCrashReleasesLocksAndPortsAndEndsAllEffects(t *testing.T) {
 	require.Empty(t, contents)
 }
 
+func TestPausedProcessTakesALockThatItHasReleased(t *testing.T) {
+	self, environment := startIdleProcess(t, 0)
+	path := filepath.Join(self.Machine.Root, "file")
+	self.Signal(syscall.SIGSTOP)
+	lock, err := environment.Files.Lock(path)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+	_, err = environment.Files.Lock(path)
+	require.NoError(t, err)
+	self.Signal(syscall.SIGCONT)
+	_, err = self.Machine.Start(Command{}).GetEnvironment().Files.Lock(path)
+	require.ErrorIs(t, err, vfs.ErrLocked)
+}
+
 func TestFullDiskTakesOverwritesAndReusesFreedSpace(t *testing.T) {
 	self, environment := startIdleProcess(t, 0)
 	files, first, second := environment.Files, filepath.Join(self.Machine.Root, "first"), filepath.Join(self.Machine.Root, "second")

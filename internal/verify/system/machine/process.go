@@ -51,6 +51,8 @@ type Process struct {
 	resumed       chan struct{}
 	deferredCalls []func()
 	resources     map[io.Closer]bool
+	// releasedLocks has the last lock on each path that the program has closed.
+	releasedLocks map[string]io.Closer
 	handlers      map[chan<- os.Signal]syscall.Signal
 	crash         *scheduledCrash
 }
@@ -70,6 +72,7 @@ func (m *Machine) createProcess(command Command) (created *Process, run func()) 
 	p := &Process{
 		Command: command, Machine: m, Identity: process.Identity{PID: m.lastPID, StartTime: m.Name}, StartedAt: time.Now(),
 		interrupt: interrupt, exited: make(chan struct{}), resources: map[io.Closer]bool{}, handlers: map[chan<- os.Signal]syscall.Signal{},
+		releasedLocks: map[string]io.Closer{},
 	}
 	if m.processes = append(m.processes, p); m.isOff {
 		p.terminate(KilledStatus)
