@@ -22,7 +22,7 @@ The first two fixes were measured only together.
 | `sickness`, 5 to 20 validators | 2,010 | 34, 2.12 s | 37, 2.12 s |
 | `sickness`, racing | 307 | 10, 1.10 s | 10, 1.10 s |
 
-The 2.12 s is seed 221, in which the client tries two degraded entry nodes in a row. No takeover delays it.
+The 2.12 s is seed 221, and no takeover delays it. A slow entry node sends its answer late, and the simulated client, unlike a real one, does not resend a transfer whose answer is queued.
 
 On real processes, five validators with 17 kills and pauses of the proposer and then a rolling upgrade, the slowest transfer took 0.74 s on release 4 alone, 0.85 s with two upgraded validators and 0.83 s with three. Those are single runs, and their audits passed.
 

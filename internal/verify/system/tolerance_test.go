@@ -100,6 +100,9 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	}
 	w.writeLine("test", "%s is %s", victim.name, fault.name)
 	w.requireOperator()
+	if len(w.operators) > 1 { // A directory learns of a node that another one has added only from the node's host.
+		w.requireCommand(operator, "status")
+	}
 	endExemption := w.exemptFromLatency()
 	w.changeEpisode(func(e *episodeState) { e.endExemptions = append(e.endExemptions, endExemption) })
 	defer w.disturbMachine(victim.machine)()
