@@ -30,13 +30,21 @@ func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.S
 		return stores, err
 	}
 	stores.IDs = previous.IDs
-	if stores.IDs, err = e.markStores(ctx, observed, stores, destroyedURLs); err != nil {
+	markable, unidentified := stores, plan.ListUnidentifiedStores(observed, previous)
+	markable.URLs = collections.Filter(stores.URLs, func(url string) bool {
+		return !slices.Contains(unidentified, url) || slices.Contains(destroyedURLs, url)
+	})
+	if stores.IDs, err = e.markStores(ctx, observed, markable, destroyedURLs); err != nil {
 		return stores, err
 	}
 	return stores, e.recordHistoryStores(ctx, current.Settings, stores)
 }
 
-// MarkHistoryStores marks those of the network's history stores that have no marker yet, and gives every node their IDs.
+// NewStoresSetAtUnixMs is the spec.Settings.HistoryStoresSetAtUnixMs of a new network until MarkHistoryStores has recorded its IDs.
+const NewStoresSetAtUnixMs = 1
+
+// MarkHistoryStores marks the history stores of a new network, and gives every node their IDs. In any other network it only
+// writes the markers that are still requested, since a store without an ID may be one of an earlier release that is unmounted.
 func (e *Executor) MarkHistoryStores(ctx context.Context) error {
 	observed, observeErr := e.GetInventory(ctx)
 	current, err := e.ReadState()
@@ -44,10 +52,13 @@ func (e *Executor) MarkHistoryStores(ctx context.Context) error {
 		return err
 	}
 	stores := current.Settings.HistoryStores
-	ids, err := e.markStores(ctx, observed, stores, nil)
-	if len(stores.IDs) == len(stores.URLs) || err == nil && maps.Equal(ids, stores.IDs) {
+	if current.Settings.HistoryStoresSetAtUnixMs != NewStoresSetAtUnixMs {
+		stores.URLs = slices.Sorted(maps.Keys(stores.IDs))
+		_, _ = e.markStores(ctx, observed, stores, nil) // The node that has a request repeats it.
 		return context.Cause(ctx)
-	} else if err != nil {
+	}
+	ids, err := e.markStores(ctx, observed, stores, nil)
+	if err != nil {
 		return err
 	}
 	stores.IDs = ids
@@ -83,7 +94,7 @@ func (e *Executor) markStores(ctx context.Context, observed inventory.Inventory,
 }
 
 func (e *Executor) callMarkStores(ctx context.Context, address string, request host.MarkStoresRequest) (host.MarkedStores, error) {
-	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout*time.Duration(len(request.Stores.URLs)))
+	ctx, cancel := context.WithTimeout(ctx, observe.ActionTimeout*time.Duration(max(1, len(request.Stores.URLs))))
 	defer cancel()
 	target, err := e.ConnectHost(address)
 	if err != nil {

@@ -123,7 +123,9 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 		HistoryStores: options.HistoryStores, Verify: options.Parameters.Verify,
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
-	current.Settings.ClientAccounts = options.ClientAccounts
+	if current.Settings.ClientAccounts = options.ClientAccounts; len(options.HistoryStores.URLs) > 0 {
+		current.Settings.HistoryStoresSetAtUnixMs = apply.NewStoresSetAtUnixMs
+	}
 	if options.Origin != nil {
 		options.Origin.AdoptSettings(current)
 	}

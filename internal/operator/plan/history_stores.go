@@ -13,7 +13,18 @@ import (
 // CheckStoreRemoval returns an error if a store of previous that is in neither keptURLs nor destroyedURLs may hold
 // the only copy of a block: each archive node must report that the kept stores hold every block that its disk lacks.
 func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig, keptURLs, destroyedURLs []string) error {
-	removed := collections.Filter(previous.URLs, func(url string) bool { return !slices.Contains(keptURLs, url) && !slices.Contains(destroyedURLs, url) })
+	isRemoved := func(url string) bool { return !slices.Contains(keptURLs, url) && !slices.Contains(destroyedURLs, url) }
+	removed := collections.Filter(previous.URLs, isRemoved)
+	removedCount := len(removed)
+	for _, status := range current.Filter(func(status inventory.NodeStatus) bool {
+		return status.Archive && status.IsPresent() && status.Detail != nil
+	}) {
+		for _, store := range status.Detail.HistoryStores { // After an interrupted removal only the archives still name the store.
+			if isRemoved(store.URL) {
+				removed = append(removed, store.URL)
+			}
+		}
+	}
 	if len(removed) == 0 {
 		return nil
 	}
@@ -21,7 +32,7 @@ func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig
 		return NewOptionError("%s may hold the only copy of some blocks: %s. If it is gone for good, name it with --destroyed-store", removed[0], fmt.Sprintf(format, arguments...))
 	}
 	// The nodes drop further segments until they restart.
-	if previous.DropsSegments() && (len(removed) > 1 || len(removed) == len(previous.URLs)) {
+	if previous.DropsSegments() && (removedCount > 1 || removedCount == len(previous.URLs)) {
 		return refuse("add a new store beside it first, and remove one store at a time")
 	}
 	for _, status := range current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsPresent() }) {
@@ -35,10 +46,21 @@ func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig
 			}
 		}
 		if len(uncopied) > 0 {
-			return refuse("%s has not seen heights %s in a store that stays, so keep it beside a new one until this command succeeds", status.Name, uncopied)
+			return refuse("%s has not seen heights %s in a store that stays, so run that node on this release with both stores until this command succeeds", status.Name, uncopied)
 		}
 	}
 	return nil
+}
+
+// ListUnidentifiedStores returns the stores of previous that have no ID, and that may be unmounted while they hold blocks. No command may mark them.
+func ListUnidentifiedStores(current inventory.Inventory, previous history.StoreConfig) []string {
+	archives := current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsPresent() })
+	return collections.Filter(previous.URLs, func(url string) bool {
+		return previous.IDs[url] == "" && slices.ContainsFunc(archives, func(status inventory.NodeStatus) bool {
+			return !status.HasHistoryReport() || len(status.Detail.TieredRanges)+len(status.Detail.UnprovenRanges) > 0 &&
+				!slices.ContainsFunc(status.Detail.HistoryStores, func(store client.HistoryStore) bool { return store.URL == url && store.Error == "" })
+		})
+	})
 }
 
 // CheckStoresAreObserved returns an error that matches inventory.ErrMayBeHeld if the network has stores, and no archive node reports on them.

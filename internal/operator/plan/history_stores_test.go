@@ -24,6 +24,13 @@ func TestStoreIsRemovedOnlyOnceAKeptOneHoldsItsBlocks(t *testing.T) {
 		HistoryStores: []client.HistoryStore{{URL: "old", ProvenRanges: inventory.Heights{{First: 5, Last: 20}}}, {URL: "new", ProvenRanges: inventory.Heights{{First: 10, Last: 20}}}},
 	})
 	require.ErrorContains(t, checkRemoval(), "heights 1-9")
+	previous.URLs = kept // An interrupted command has changed the settings.
+	require.ErrorContains(t, checkRemoval(), "heights 1-9")
+
+	current := inventory.Inventory{Nodes: []inventory.NodeStatus{archive}}
+	require.Empty(t, ListUnidentifiedStores(current, previous))
+	archive.Detail.HistoryStores[1].Error = "it lacks its marker"
+	require.Equal(t, kept, ListUnidentifiedStores(current, previous))
 	archive.Detail.HistoryStores[1].ProvenRanges[0].First = 1
 	require.NoError(t, checkRemoval())
 }

@@ -204,18 +204,32 @@ func listStore(ctx context.Context, hosts []host.Host, request storeRequest) ([]
 
 // copyFromStores extends the kept branch by the blocks that only the history stores hold, and reports whether there were any.
 func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err error) {
-	source, sourceErr := r.branch.findSource(r.nodes)
+	source, err := r.branch.findSource(r.nodes)
+	if err != nil {
+		return false, err
+	}
+	// A quorum's disks hold or lock every accepted block of their epoch, so a later one in a store is that of a copied network.
+	plan, epoch := r.report.Plan, max(source.Epoch, r.guard.recorded.Epoch)
+	if plan != nil && source.Epoch == epoch && r.guard.IsQuorum(plan.IntactCount, plan.RosterSize) {
+		return false, nil
+	}
 	objects, err := r.listStoredObjects(ctx)
-	if err := errors.Join(sourceErr, err); err != nil {
+	if err != nil {
 		return false, err
 	}
 	tree, err := readStoredTree(ctx, objects, source.Head)
 	if err != nil {
 		return false, err
 	}
-	tip, err := tree.chooseTip([]uint32{source.Epoch, r.guard.recorded.Epoch}, r.options.Keep)
+	tip, err := tree.chooseTip([]uint32{epoch}, r.options.Keep)
 	if err != nil || tip.parent == nil {
 		return false, err
+	}
+	if plan != nil && !r.options.Keep.IsZero() { // The copy ends the choice between the branches.
+		r.network.ReportProgress("the history stores extend the following plan to height %d (%s), and no other branch can be kept afterwards", tip.Height, tip.BlockID)
+		if err := r.confirmEpoch(ctx); err != nil {
+			return false, err
+		}
 	}
 	r.network.ReportProgress("copying blocks %d to %d from the history stores to %s", source.Height+1, tip.Height, source.Name)
 	return true, copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep)

@@ -226,7 +226,7 @@ func TestRecoveryKeepsTheBlocksThatOnlyTheStoreHolds(t *testing.T) {
 	n.runCommand("backup %s", directory)
 	clone := newNetwork(t)
 	clone.runCommand("restore %s --nodes 1", directory)
-	clone.runCommand("backup %s.clone", directory)
+	cloned := decodeOutput[backup.Report](clone.runCommand("backup %s.clone", directory))
 	paid := decodeOutput[client.Result](n.runCommand("transfer --from 6 --to 5 --amount 7"))
 	saved := decodeOutput[backup.Report](n.runCommand("backup %s", directory))
 	for _, path := range listBlockObjects(t, directory+".clone") {
@@ -239,6 +239,7 @@ func TestRecoveryKeepsTheBlocksThatOnlyTheStoreHolds(t *testing.T) {
 	n.startCommand("recover --destroyed %s", directory).expectExit(1, "not confirmed")
 	require.NoError(t, os.Rename(directory+".volume", directory))
 	n.startCommand("recover --yes").expectExit(1, saved.BlockID.String())
+	n.startCommand("recover --keep %s", cloned.BlockID).expectExit(1, "not confirmed")
 	n.runCommand("recover --yes --keep %s", saved.BlockID)
 	require.Equal(t, paid.Height, n.waitForResult("n4", paid.ID).Height)
 }
