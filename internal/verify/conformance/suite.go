@@ -153,10 +153,10 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 	if err != nil {
 		return newResult(finding.Unchecked, 0, "%v", err)
 	}
-	for attempt, last := 1, first; ; attempt++ {
-		var failure error = &skipError{fmt.Sprintf("the ledger of rule version %d is unknown to this program", getRuleVersion(last))}
-		if !check.movesMoney || knowsLedger(last) {
-			failure = s.runSession(ctx, check, node, pair, knowsLedger(last))
+	for attempt, last, ruleVersion := 1, first, getRuleVersion(first); ; attempt++ {
+		var failure error = &skipError{fmt.Sprintf("the ledger of rule version %d is unknown to this program", ruleVersion)}
+		if !check.movesMoney || knowsLedger(ruleVersion) {
+			failure = s.runSession(ctx, check, node, pair, knowsLedger(ruleVersion))
 		}
 		if _, isSkipped := errors.AsType[*skipError](failure); failure == nil || isSkipped {
 			result := newResult(finding.Pass, last.AcceptedHeight, "")
@@ -178,17 +178,24 @@ func (s *Suite) runCheck(ctx context.Context, check check, node inventory.Node, 
 			clock.Sleep(ctx, retryDelay)
 		}
 		current, err := s.getServingStatus(ctx, api, node.Name)
+		currentVersion := max(ruleVersion, getRuleVersion(current))
+		if isViolation { // The rule version in a status can trail the blocks that the check has seen.
+			currentVersion = max(currentVersion, readBlockRuleVersion(ctx, api, max(violation.location.Height, current.AcceptedHeight)))
+		}
 		switch {
-		case isViolation && (err != nil || getRuleVersion(current) == getRuleVersion(last)):
+		case isViolation && currentVersion == ruleVersion:
 			return Result{Title: check.title, Finding: finding.New(check.name, finding.Fail, violation.location, "%s", violation.message)}
+		case ctx.Err() != nil:
+			return newResult(finding.Unchecked, last.AcceptedHeight, "the check was canceled: %v", context.Cause(ctx))
 		case err != nil || current.StartedAtUnixMs != first.StartedAtUnixMs:
 			return newResult(finding.Unchecked, last.AcceptedHeight, "%s stopped serving during the check: %v", node.Name, failure)
+		case isViolation: // The next attempt knows the new rule version.
 		case attempt >= maxAttempts && current.AcceptedHeight == first.AcceptedHeight:
 			return newResult(finding.Unchecked, current.AcceptedHeight, "%s accepted no block during the check: %v", node.Name, failure)
 		case attempt >= maxAttempts:
 			return newResult(finding.Fail, current.AcceptedHeight, "%s serves, and gave no answer in %d attempts: %v", node.Name, attempt, failure)
 		}
-		last = current
+		last, ruleVersion = current, currentVersion
 	}
 }
 
@@ -224,8 +231,16 @@ func findHistoryOutage(nodes []inventory.NodeStatus) (memberOutage error) {
 	return memberOutage
 }
 
-// knowsLedger reports whether the node runs a rule version whose transfers move exactly their amount.
-func knowsLedger(status client.Status) bool { return getRuleVersion(status) <= uint8(chain.Rules2) }
+// knowsLedger reports whether the transfers of ruleVersion move exactly their amount.
+func knowsLedger(ruleVersion uint8) bool { return ruleVersion <= uint8(chain.Rules2) }
+
+// readBlockRuleVersion returns the rule version of the block at height, or 0 if the node does not provide it.
+func readBlockRuleVersion(ctx context.Context, api *client.Client, height uint64) uint8 {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	block, _ := api.WithMinHeight(height).GetBlock(ctx, height)
+	return block.RuleVersion
+}
 
 func getRuleVersion(status client.Status) uint8 {
 	return cmp.Or(status.Rules, &client.RuleStatus{}).InForce
