@@ -72,6 +72,9 @@ type fakeNetwork struct {
 	prunedHeight uint64
 	// lookupHeightError plants a bug: it is added to the height of each look-up.
 	lookupHeightError uint64
+	// pay, unless it is nil, replaces the ledger's rule. Blocks state ruleVersion, or else version 1.
+	pay         func(*ledger.Overlay, chain.Payment) chain.Outcome
+	ruleVersion chain.RuleVersion
 }
 
 type fakeNode struct {
@@ -146,8 +149,15 @@ func (n *fakeNetwork) executeBlock(random *rand.Rand) {
 	n.pool = nil
 	n.height++
 	random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
-	outcomes, _ := n.ledger.Apply(block)
-	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: chain.Rules1, Height: n.height, Epoch: n.epoch}, nil, block), Outcomes: outcomes}
+	rules := ledger.DefaultRuleTable()[chain.Rules2]
+	if n.pay != nil {
+		rules.Pay = n.pay
+	}
+	overlay := n.ledger.NewOverlay(nil, rules, len(block))
+	outcomes := overlay.ApplyAll(block)
+	overlay.Seal()
+	n.ledger.Commit(overlay)
+	n.blocks[n.height] = chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Format: n.format, Rules: cmp.Or(n.ruleVersion, chain.Rules1), Height: n.height, Epoch: n.epoch}, nil, block), Outcomes: outcomes}
 	n.headID = n.blocks[n.height].ID
 	uses := make([]chain.NonceUse, len(block))
 	for index, transfer := range block {

@@ -96,7 +96,7 @@ type tracker struct {
 	undecided []chain.Payment
 
 	// suspicions, by sender, and foreignWinners, which took nonces of the load, serve interference.go.
-	suspicions     map[uint32]*suspicion
+	suspicions     map[suspicionKey]*suspicion
 	foreignWinners map[chain.Payment]bool
 }
 
@@ -106,7 +106,7 @@ func newTracker(genesisHash chain.Hash, source load, startHeight uint64, writer 
 		genesisHash: genesisHash, isGenerated: isGenerated, observeAnswer: source.observeAnswer, writer: writer,
 		firstStartHeight: startHeight, startHeight: startHeight, answeredHeight: startHeight, statistics: newStatistics(),
 		nonceGroups: map[chain.NonceKey]*rowGroup{},
-		suspicions:  map[uint32]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
+		suspicions:  map[suspicionKey]*suspicion{}, foreignWinners: map[chain.Payment]bool{},
 	}
 }
 
