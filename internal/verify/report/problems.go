@@ -113,9 +113,9 @@ func (r *Run) FormatFinding(check Check, found finding.Finding) string {
 	return text
 }
 
-// FindFirstSecond returns the first second of phase in which metric, measured over that second alone,
-// isExceeded. Without such a second it returns the beginning of phase.
-func (r *Run) FindFirstSecond(phase Phase, metric Metric, isExceeded func(value float64) bool) float64 {
+// FindFirstSecond returns the bounds of the first second of phase in which metric, measured over that second alone,
+// isExceeded. Without such a second it returns the bounds of phase.
+func (r *Run) FindFirstSecond(phase Phase, metric Metric, isExceeded func(value float64) bool) (beginSeconds, endSeconds float64) {
 	var seconds []Phase
 	for _, second := range cmp.Or(r.Replay, &replay.Summary{}).Series {
 		if begin := float64(second.Second); begin+1 > phase.BeginSeconds && begin < phase.EndSeconds {
@@ -138,10 +138,10 @@ func (r *Run) FindFirstSecond(phase Phase, metric Metric, isExceeded func(value 
 	}
 	for _, second := range seconds {
 		if value, isMeasured := metric.Measure(second); isMeasured && isExceeded(value) {
-			return second.BeginSeconds
+			return second.BeginSeconds, min(math.Floor(second.BeginSeconds)+1, phase.EndSeconds)
 		}
 	}
-	return phase.BeginSeconds
+	return phase.BeginSeconds, phase.EndSeconds
 }
 
 // maxNameLength keeps a phase's name from pushing the figures of its row out of view.

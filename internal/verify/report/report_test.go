@@ -208,7 +208,7 @@ func TestSummaryBeginsWithTheEarliestFailure(t *testing.T) {
 		found := finding.New("check", verdict, finding.Location{Time: run.ConvertSeconds(seconds)}, "message")
 		return Check{Name: name, Verdict: verdict, IsEvidenceMissing: verdict == finding.Unchecked, Findings: []finding.Finding{found}}
 	}
-	slowSecond := run.FindFirstSecond(run.Total, P50, func(value float64) bool { return value > 500 })
+	slowSecond, _ := run.FindFirstSecond(run.Total, P50, func(value float64) bool { return value > 500 })
 	run.Checks = []Check{newCheck("missing", finding.Unchecked, 1), newCheck("effect", finding.Fail, 3), newCheck("cause", finding.Fail, slowSecond)}
 	require.Contains(t, run.Format(), `FAIL: test
 Violated: cause: at 2.0 s, in "phase": message

@@ -36,17 +36,19 @@ type limitRule struct {
 	// isTail is set for a latency that the few transfers in flight at a fault can decide.
 	isTail         bool
 	isWholeRunOnly bool
+	// isPeak is set for a metric that can only grow while its phase continues.
+	isPeak bool
 }
 
 var limitRules = map[string]limitRule{
 	"p50":            {metric: report.P50, newDecoder: decodeMilliseconds, isLatency: true},
 	"p99":            {metric: report.P99, newDecoder: decodeMilliseconds, isLatency: true, isTail: true},
-	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds, isLatency: true, isTail: true},
+	"max":            {metric: report.MaxLatency, newDecoder: decodeMilliseconds, isLatency: true, isTail: true, isPeak: true},
 	"conflict_p99":   {metric: report.ConflictP99, newDecoder: decodeMilliseconds, isLatency: true, isWholeRunOnly: true},
 	"min_throughput": {metric: report.Throughput, newDecoder: decodePositiveNumber, isMinimum: true},
 	"cpu":            {metric: report.CPU, newDecoder: decodePositiveNumber},
-	"memory":         {metric: report.Memory, newDecoder: decodeBytes},
-	"disk":           {metric: report.Disk, newDecoder: decodeBytes},
+	"memory":         {metric: report.Memory, newDecoder: decodeBytes, isPeak: true},
+	"disk":           {metric: report.Disk, newDecoder: decodeBytes, isPeak: true},
 }
 
 func decodeMilliseconds(bound *float64) decoder {
@@ -94,12 +96,15 @@ func (l Limit) isMetBy(value float64) bool {
 }
 
 // checkLimits returns one check for each limit. A metric without a measurement is unchecked. So is a
-// latency within its limit if the phase includes unloadedSteps, whose effect on it is unknown.
-func (r *rehearsal) checkLimits(limits []Limit, phase report.Phase, run *report.Run, unloadedSteps ...string) (checks []report.Check) {
+// latency within its limit if the phase includes unloadedSteps, whose effect on it is unknown. If the phase
+// isIncomplete, only a peak above its limit has a verdict, since the rest of the phase could have changed any other.
+func (r *rehearsal) checkLimits(limits []Limit, phase report.Phase, isIncomplete bool, run *report.Run, unloadedSteps ...string) (checks []report.Check) {
 	for _, limit := range limits {
 		metric, check := limitRules[limit.Key].metric, newLimitCheck(limit, phase.Name)
 		value, isMeasured := metric.Measure(phase)
 		switch check.Detail = "measured " + metric.FormatValue(value); {
+		case isIncomplete && (!isMeasured || !limitRules[limit.Key].isPeak || limit.isMetBy(value) || math.IsInf(value, 1)):
+			check.Detail = "the phase ended early"
 		case !isMeasured:
 			check.Detail, check.IsEvidenceMissing = "no measurement falls in this phase", true
 		case limit.isMetBy(value) && limitRules[limit.Key].isLatency && len(unloadedSteps) > 0:
@@ -119,9 +124,9 @@ func (r *rehearsal) checkLimits(limits []Limit, phase report.Phase, run *report.
 // newLimitFinding says when phase first broke limit. For the whole run, it also names the worst phase.
 func (r *rehearsal) newLimitFinding(limit Limit, phase report.Phase, run *report.Run, message string) finding.Finding {
 	rule := limitRules[limit.Key]
-	seconds := run.FindFirstSecond(phase, rule.metric, func(value float64) bool { return !limit.isMetBy(value) })
+	seconds, endSeconds := run.FindFirstSecond(phase, rule.metric, func(value float64) bool { return !limit.isMetBy(value) })
 	if rule.isTail {
-		seconds = r.findDelayBegin(seconds, min(math.Floor(seconds)+1, phase.EndSeconds))
+		seconds = r.findDelayBegin(seconds, endSeconds)
 	}
 	if phase != run.Total {
 		return finding.New(limit.Key, finding.Fail, finding.Location{Time: run.ConvertSeconds(min(seconds, phase.EndSeconds)), Phase: phase.Name}, "%s", message)

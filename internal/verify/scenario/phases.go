@@ -28,6 +28,8 @@ type phaseWindow struct {
 	limits    []Limit
 	// isInUnloadedFault is set by markUnloadedFaults.
 	isInUnloadedFault bool
+	// isCanceled is set for a step that did not run to its end.
+	isCanceled bool
 }
 
 // listPhaseWindows returns, in order of time, the steps that started and the gaps between them
@@ -36,7 +38,9 @@ func listPhaseWindows(steps []Step, results []stepResult, end time.Duration) []p
 	var started, phases []phaseWindow
 	for index, result := range results {
 		if step := steps[index]; result.hasStarted {
-			phase := phaseWindow{Window: result.window, name: step.Name, detail: result.detail, limits: step.Limits}
+			phase := phaseWindow{Window: result.window, name: step.Name, detail: result.detail, limits: step.Limits, isCanceled: result.isCanceled}
+			// The report states whole milliseconds, and must state the bounds that were measured.
+			phase.Begin, phase.End = phase.Begin.Truncate(time.Millisecond), phase.End.Truncate(time.Millisecond)
 			if changesNetwork(step.Action) {
 				phase.actionKey = step.Key
 			}
@@ -67,6 +71,10 @@ func listPhaseWindows(steps []Step, results []stepResult, end time.Duration) []p
 // measurePhases fills in run's whole-run figures and phases, and returns the checks of the limits.
 func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	end := time.Duration(r.summary.DurationMs) * time.Millisecond
+	isLoadInterrupted := r.interruptErr != nil && r.summary.Interruption != ""
+	if isLoadInterrupted { // The load's duration includes the rows that it had planned ahead.
+		end = min(end, max(0, r.interruptedAt.Sub(r.timeZero)).Truncate(time.Millisecond))
+	}
 	phases := listPhaseWindows(r.Timeline, r.stepResults, end)
 	var windows []replay.Window
 	for _, phase := range phases {
@@ -97,9 +105,9 @@ func (r *rehearsal) measurePhases(run *report.Run) ([]report.Check, error) {
 	if len(phases) > 1 && run.Total.LatencyMs.Count > 0 {
 		run.WorstPhase = run.FindPhase(min(r.findDelayBegin(0, run.Total.EndSeconds), run.Total.EndSeconds-0.001))
 	}
-	checks := r.checkLimits(r.Limits, run.Total, run, r.listUnloadedSteps(phases, summaries)...)
+	checks := r.checkLimits(r.Limits, run.Total, isLoadInterrupted, run, r.listUnloadedSteps(phases, summaries)...)
 	for index, phase := range phases {
-		checks = append(checks, r.checkLimits(phase.limits, run.Phases[index], run, r.listUnloadedSteps(phases[index:index+1], summaries[index:index+1])...)...)
+		checks = append(checks, r.checkLimits(phase.limits, run.Phases[index], phase.isCanceled, run, r.listUnloadedSteps(phases[index:index+1], summaries[index:index+1])...)...)
 	}
 	return checks, nil
 }

@@ -34,7 +34,7 @@ func TestCheckLimits(t *testing.T) {
 		{"max", 1e9}:    finding.Fail, // The slowest transfer is pending.
 		{"memory", 1e9}: finding.Unchecked,
 	} {
-		if verdict := report.CombineVerdicts(new(rehearsal).checkLimits([]Limit{limit}, phase, &report.Run{})); verdict != expected {
+		if verdict := report.CombineVerdicts(new(rehearsal).checkLimits([]Limit{limit}, phase, false, &report.Run{})); verdict != expected {
 			t.Errorf("limit %v: verdict %s, expected %s", limit, verdict, expected)
 		}
 	}
