@@ -49,6 +49,7 @@ export class AccountView {
 
   /** @returns {Promise<HTMLElement[]>} */
   async refresh() {
+    this.isFullPage = false;
     let report = await this.#readPage();
     for (let pageCount = 1; pageCount < MAX_PAGES_PER_REFRESH && this.#isFollowing && report.page?.has_more; pageCount++) report = await this.#readPage();
     const { account, page, page_error, labels } = report;

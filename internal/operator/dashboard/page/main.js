@@ -104,9 +104,11 @@ function refreshAccount() {
   return refreshPanel("account", getElement("account-report"), async (query) => {
     accountExpiryUnixMs = Date.now() + FINAL_REFRESH_INTERVAL_MS;
     const view = accountView = accountView?.query === query ? accountView : new AccountView(query, (query) => fetchJSON("api/account", { query }));
-    const children = await view.refresh();
-    if (!view.isFullPage) accountExpiryUnixMs = 0;
-    return children;
+    try {
+      return await view.refresh();
+    } finally {
+      if (!view.isFullPage) accountExpiryUnixMs = 0;
+    }
   });
 }
 
