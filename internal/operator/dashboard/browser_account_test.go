@@ -46,7 +46,7 @@ func TestPanelsShowNamesUnitsAndKinds(t *testing.T) {
 	key := client.GetPublicKey(network.GetKey(999))
 	var ids []string
 	for _, payment := range []client.Payment{
-		client.NewOpening(1, key, 250, 8), client.NewOpening(1, key, 1, 9),
+		client.NewOpening(1, key, 250, 8), client.NewOpening(1, key, 2_000_000, 9),
 		{From: 1, To: apitest.AccountCount, Amount: 5, Nonce: 10, PublicKey: key}, client.NewKeyReplacement(1, key, 11),
 	} {
 		ids = append(ids, submitTransfer(t, network, signer.Sign(network.GetKey(1), payment)))
@@ -57,7 +57,7 @@ func TestPanelsShowNamesUnitsAndKinds(t *testing.T) {
 	address := startDashboard(t, New(source, options))
 
 	b.runActions(chromedp.Navigate(address + "#account=1"))
-	for _, text := range []string{`Account 1 "2" has 9982.45 EUR`, `to 2 "3"15.00 EUR`, `opening of 100 "101"2.50 EUR`, "opening0.01 EUR", "key replacement–"} {
+	for _, text := range []string{`Account 1 "2" has 9982.45 EUR`, `to 2 "3"15.00 EUR`, `opening of 100 "101"2.50 EUR`, "opening20000.00 EUR", "key replacement–"} {
 		b.waitForText("#account-report", text)
 	}
 	b.runActions(chromedp.Navigate(address + "#transfer=" + ids[2]))
