@@ -35,16 +35,10 @@ reserve. It is safe because the object was just read back, and a missing stub is
 
 ## What remains
 
-- A store that is not mounted when the command first names it gets its marker on the mount point.
+- A store that is not mounted when the command first names it gets its marker on the mount point. Nothing tells that
+  from a new, empty directory, which must be accepted.
 - A network of release 4 has no IDs in its settings until a command names its stores again. Until then a new archive
   accepts any marker, or marks any location that yields an intact object of the chain.
-- A peer may prune between a store's failure and the archive's next listing.
-- The removal of a store trusts the listing of the remaining ones, so a damaged object in a store that was seeded by hand goes unnoticed.
+- A peer may prune between a store's failure and the archive's next listing. No check can prevent that: the store could
+  as well fail just after the peer has pruned, which is the risk that the count of copies covers.
 - After the loss of a quorum, `recover` cannot tell the blocks of a copied network (`cp`) that shares the store from its own.
-
-## What a tester of this change found
-
-A model that had not written it broke the first version on real processes. `recover --force` took a copied network's blocks
-although every disk was intact, so it now reads no store beside an intact quorum. `recover --keep` copied a branch before
-the prompt, which now comes first. `up` marked the bare mount point of an upgraded network, and now marks only a new network's
-stores. The repeat of an interrupted removal skipped its check, which now also reads the archives' own stores.

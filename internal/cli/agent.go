@@ -31,7 +31,7 @@ var agentTasks = slices.Concat(recovery.ListTasks(), preload.ListTasks(), genera
 	[]host.AnyTask{observe.ReadHeadTask, observe.ReadHeaderTask, observe.ReadHistoryHeadTask, observe.SnapshotTask, replay.NewGeneratorTask(), ledgerclient.NewLeaseTask(), ledgerclient.CustomerAccountsTask, ledgerclient.UnfinishedReplaysTask},
 	[]host.AnyTask{cluster.ReadGapTask, cluster.FillGapTask, cluster.FindIntactHeightTask, host.ListLoggedTask, host.ReplayLogTask, observe.VerifyHistoryTask},
 	[]host.AnyTask{cluster.ReadEvidenceTask, cluster.FindAnchorTask, cluster.StoreAnchorTask, profiling.Task},
-	[]host.AnyTask{host.MigrateTask, host.ConfigureTask, host.MarkStoresTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask},
+	[]host.AnyTask{host.MigrateTask, host.ConfigureTask, host.MarkStoresTask, host.CopyToKeptStoresTask, host.AnnounceDeletionTask, host.RecordStopTask, host.ListUnwritableTask, host.ListUnrecordedTask},
 	[]host.AnyTask{host.ReadRegistryTask, host.MergeRegistryTask, host.ClaimNamesTask})
 
 // viewerTasks are those of agentTasks that change nothing, and that a viewer's commands need.

@@ -66,6 +66,7 @@ var (
 		"list-logged":              operators,
 		"list-unrecorded":          readers,
 		"list-unwritable":          operators,
+		"copy-to-kept-stores":      operators,
 		"mark-stores":              operators,
 		"recovery-list-store":      operators,
 		"recovery-read-store":      operators,

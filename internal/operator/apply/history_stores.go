@@ -40,6 +40,36 @@ func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.S
 	return stores, e.recordHistoryStores(ctx, current.Settings, stores)
 }
 
+// PrepareStoreRemoval precedes the restart of the named nodes with only the stores of keptURLs. For each archive among them that
+// has another store, it repeats plan.CheckStoreRemoval, since segments have been dropped meanwhile, and verifies the kept copies.
+func (e *Executor) PrepareStoreRemoval(ctx context.Context, names, keptURLs, destroyedURLs []string) error {
+	observed, err := e.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	observed.Nodes = observed.Filter(func(status inventory.NodeStatus) bool {
+		return slices.Contains(names, status.Name) && len(plan.ListRemovedStores(status, keptURLs, destroyedURLs)) > 0
+	})
+	if err := plan.CheckStoreRemoval(observed, history.StoreConfig{}, keptURLs, destroyedURLs); err != nil {
+		return err
+	}
+	for _, archive := range observed.Nodes {
+		e.ReportProgress("verifying the objects of %s in the history stores that stay", archive.Name)
+		target, err := e.ConnectHost(archive.Host)
+		if err != nil {
+			return err
+		}
+		ranges, err := observe.CallLongTask(ctx, target, host.CopyToKeptStoresTask, host.CopyToKeptStoresRequest{Name: archive.Name, KeptURLs: keptURLs})
+		if err != nil {
+			return fmt.Errorf("verify the history stores of %s: %w", archive.Name, err)
+		} else if uncopied := inventory.FromIntervals(ranges).Subtract(observed.GetArchiveSet().Discarded); len(uncopied) > 0 {
+			return fmt.Errorf("refused, because %s may hold the only intact copy of heights %s, so %s keeps it: repair the stores and run this command again, or name it with --destroyed-store",
+				plan.ListRemovedStores(archive, keptURLs, destroyedURLs)[0], uncopied, archive.Name)
+		}
+	}
+	return nil
+}
+
 // NewStoresSetAtUnixMs is the spec.Settings.HistoryStoresSetAtUnixMs of a new network until MarkHistoryStores has recorded its IDs.
 const NewStoresSetAtUnixMs = 1
 

@@ -235,6 +235,11 @@ func (r *rollout) explainRefusal(ctx context.Context, err error) error {
 }
 
 func (r *rollout) restartBatch(ctx context.Context, batch []string) (restarted []string, err error) {
+	if len(r.HistoryStores.URLs) > 0 {
+		if err := r.network.PrepareStoreRemoval(ctx, batch, r.HistoryStores.URLs, r.DestroyedStoreURLs); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.network.ConfigureNodes(ctx, batch, host.ConfigChange{Verify: r.Verify, RetentionBytes: r.RetentionBytes, HistoryStores: r.HistoryStores}); err != nil {
 		return nil, err
 	}

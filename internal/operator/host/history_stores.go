@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/history"
 )
@@ -28,6 +29,21 @@ var MarkStoresTask = Task[MarkStoresRequest, MarkedStores]{Name: "mark-stores", 
 		marked.IDs, marked.Failures, err = history.MarkStores(ctx, local.Environment.Files, disk.directory, request.Stores, request.DestroyedURLs)
 	}
 	return marked, err
+}}
+
+// CopyToKeptStoresRequest holds the arguments of history.CopyToKeptStores, for the data directory of the node Name.
+type CopyToKeptStoresRequest struct {
+	Name     string   `json:"name"`
+	KeptURLs []string `json:"kept_urls"`
+}
+
+// CopyToKeptStoresTask runs history.CopyToKeptStores.
+var CopyToKeptStoresTask = Task[CopyToKeptStoresRequest, []interval.Range]{Name: "copy-to-kept-stores", Run: func(ctx context.Context, local *Local, request CopyToKeptStoresRequest) ([]interval.Range, error) {
+	disk, err := local.InspectDisk(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return history.CopyToKeptStores(ctx, disk.directory, request.KeptURLs)
 }}
 
 // writeStoreIDs records the IDs of stores for the node's next start, unless stores is empty.

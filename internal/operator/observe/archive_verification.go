@@ -101,9 +101,14 @@ func (o *Observer) readHistoryGaps(ctx context.Context, archives []inventory.Nod
 	return nil
 }
 
-// VerifyHistoryOnHost runs VerifyHistoryTask, and cancels it if target answers no other call for HostLossTimeout.
-// A paused agent keeps its connections open, so the task alone would block until verificationTimeout.
+// VerifyHistoryOnHost runs VerifyHistoryTask with CallLongTask.
 func VerifyHistoryOnHost(ctx context.Context, target host.Host, name string) (inventory.Heights, error) {
+	return CallLongTask(ctx, target, VerifyHistoryTask, name)
+}
+
+// CallLongTask runs task, and cancels it if target answers no other call for HostLossTimeout.
+// A paused agent keeps its connections open, so the task alone would block until ctx ends.
+func CallLongTask[Request, Response any](ctx context.Context, target host.Host, task host.Task[Request, Response], request Request) (Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -117,7 +122,7 @@ func VerifyHistoryOnHost(ctx context.Context, target host.Host, name string) (in
 			}
 		}
 	})
-	return VerifyHistoryTask.Call(ctx, target, name)
+	return task.Call(ctx, target, request)
 }
 
 // requestRepair makes the node read the first block of each range of damaged. It then salvages that segment and backfills.

@@ -10,20 +10,25 @@ import (
 	"rowena.example/snownet/internal/storage/history"
 )
 
+func excludeURLs(urls, keptURLs, destroyedURLs []string) []string {
+	return collections.Filter(urls, func(url string) bool { return !slices.Contains(keptURLs, url) && !slices.Contains(destroyedURLs, url) })
+}
+
+// ListRemovedStores returns the stores that an archive node reports, and that are in neither keptURLs nor destroyedURLs.
+func ListRemovedStores(status inventory.NodeStatus, keptURLs, destroyedURLs []string) []string {
+	if !status.Archive || !status.IsPresent() || status.Unmanaged || status.Detail == nil {
+		return nil
+	}
+	return excludeURLs(collections.Map(status.Detail.HistoryStores, func(store client.HistoryStore) string { return store.URL }), keptURLs, destroyedURLs)
+}
+
 // CheckStoreRemoval returns an error if a store of previous that is in neither keptURLs nor destroyedURLs may hold
 // the only copy of a block: each archive node must report that the kept stores hold every block that its disk lacks.
 func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig, keptURLs, destroyedURLs []string) error {
-	isRemoved := func(url string) bool { return !slices.Contains(keptURLs, url) && !slices.Contains(destroyedURLs, url) }
-	removed := collections.Filter(previous.URLs, isRemoved)
+	removed := excludeURLs(previous.URLs, keptURLs, destroyedURLs)
 	removedCount := len(removed)
-	for _, status := range current.Filter(func(status inventory.NodeStatus) bool {
-		return status.Archive && status.IsPresent() && status.Detail != nil
-	}) {
-		for _, store := range status.Detail.HistoryStores { // After an interrupted removal only the archives still name the store.
-			if isRemoved(store.URL) {
-				removed = append(removed, store.URL)
-			}
-		}
+	for _, status := range current.Nodes { // After an interrupted removal only the archives still name the store.
+		removed = append(removed, ListRemovedStores(status, keptURLs, destroyedURLs)...)
 	}
 	if len(removed) == 0 {
 		return nil

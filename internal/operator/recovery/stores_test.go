@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/storetest"
 )
@@ -77,4 +79,25 @@ func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, ownHeight, height)
 	}
+}
+
+func TestBranchOfAnEndedEpochNeedsAChoice(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	tree, err := readStoredTree(t.Context(), []*storedObject{newStoredObject(n.blocks[1:]...)}, n.surveyNodes()[0].Head)
+	require.NoError(t, err)
+	_, err = tree.chooseTip([]uint32{9}, chain.Hash{})
+	require.ErrorContains(t, err, n.blocks[5].ID.String())
+}
+
+func TestBlockOfACopiedNetworkIsNotKeptAfterTheLossOfAQuorum(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	n.runNode(0, 5)
+	copied, err := n.states[5].Clone().Apply(n.buildBlock(6, 2))
+	require.NoError(t, err)
+	var violation error
+	if height, _ := n.copyFromObjects(newStoredObject(copied)); height > 5 {
+		violation = fmt.Errorf("the survivor has accepted the copy's block %d", height)
+	}
+	knownissue.ExpectFailure(t, "A copied network that shares a store", violation)
 }

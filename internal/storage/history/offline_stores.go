@@ -2,10 +2,15 @@ package history
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -49,4 +54,56 @@ func (o BlockObject) DecodeContents(data []byte) ([]chain.ExecutedBlock, error) 
 	blocks, err := DecodeBlocks(data)
 	slices.Reverse(blocks)
 	return blocks, err
+}
+
+// CopyToKeptStores reads the object of each stub in a node's history from the stores of keptURLs. If none has it intact,
+// it writes it there from another store. It returns the heights that only such another store holds, or may hold. The node may be running.
+func CopyToKeptStores(ctx context.Context, dataDirectory string, keptURLs []string) (uncopied []interval.Range, err error) {
+	segments, listErr := listSegmentFiles(dataDirectory)
+	stores, err := openRecordedStores(ctx, filepath.Join(dataDirectory, storage.HistoryDirectoryName))
+	if err := errors.Join(listErr, err); err != nil {
+		return nil, err
+	}
+	defer stores.cancel()
+	for _, stub := range segments {
+		// The node writes a stub that is damaged again, from an object that it reads.
+		if stub.getSuffix() == stubSuffix && stub.useReadOnly(func() error { return nil }) == nil && !stores.copyToKept(stub.object.BlockObject, keptURLs) {
+			uncopied = append(uncopied, stub.getRange())
+		}
+	}
+	return interval.Merge(uncopied), context.Cause(ctx)
+}
+
+// copyToKept reports whether a store of keptURLs has an intact copy of object afterwards, or the others are proven to have none.
+// It asks no store again that has failed to answer.
+func (s *storeSet) copyToKept(object BlockObject, keptURLs []string) bool {
+	read := func(store *objectStore, isCopy bool) (data []byte) {
+		if !store.isSilent.Load() {
+			var err error
+			data, err = store.readObject(s.ctx, object.Key, isCopy)
+			if store.isSilent.Store(err != nil && !objectstore.IsRepairable(err)); err != nil {
+				return nil
+			}
+		}
+		return data
+	}
+	isKept := func(store *objectStore) bool { return slices.Contains(keptURLs, store.url) }
+	kept := collections.Filter(s.members, isKept)
+	if slices.ContainsFunc(kept, func(store *objectStore) bool { return read(store, true) != nil }) {
+		return true
+	}
+	isLost := true
+	for _, source := range slices.DeleteFunc(slices.Clone(s.members), isKept) {
+		if data := read(source, false); data != nil {
+			return slices.ContainsFunc(kept, func(store *objectStore) bool {
+				if store.isSilent.Load() {
+					return false
+				}
+				_, err := store.writeObject(s.ctx, FormatBlockObjectPrefix(object.Heights, object.BlockID), data)
+				return err == nil && read(store, true) != nil
+			})
+		}
+		isLost = isLost && !source.isSilent.Load()
+	}
+	return isLost
 }

@@ -18,6 +18,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
@@ -373,4 +374,43 @@ func TestReadBackCountsOnlyIfTheMarkerOutlastsIt(t *testing.T) {
 		require.NotEmpty(t, listObjectPaths(t, directory))
 		require.Empty(t, a.ListStubRanges())
 	})
+}
+
+func TestDamagedObjectOfAKeptStoreIsReplacedBeforeTheOtherIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, seeded := filepath.Join(t.TempDir(), "old"), t.TempDir()
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, old)
+		a.runUpdates(time.Second)
+		require.NoError(t, os.CopyFS(seeded, os.DirFS(old)))
+		kept := []string{"file://" + seeded}
+		a.restart(func() { a.options.Stores.URLs = append(a.options.Stores.URLs, kept...) })
+		a.runUpdates(time.Second)
+		path := listObjectPaths(t, seeded)[15]
+		object, _ := history.ParseBlockObject(history.BlockObjectPrefix + filepath.Base(path))
+		require.NoError(t, errors.Join(objectFaults["altered"](path), os.Rename(old, old+".volume")))
+		uncopied, err := history.CopyToKeptStores(t.Context(), a.directory, kept)
+		require.NoError(t, err)
+		require.Equal(t, []interval.Range{object.Heights}, uncopied)
+
+		require.NoError(t, os.Rename(old+".volume", old))
+		uncopied, err = history.CopyToKeptStores(t.Context(), a.directory, kept)
+		require.NoError(t, err)
+		require.Empty(t, uncopied)
+		a.restart(func() { a.options.Stores.URLs = kept })
+		require.NoError(t, a.OpenIndex())
+		a.requireWhole()
+	})
+}
+
+func TestStoreThatIsUnmountedWhenItIsFirstNamedGetsNoLastCopy(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		v := &volume{mountPoint: filepath.Join(t.TempDir(), "store")}
+		require.NoError(t, errors.Join(os.Mkdir(v.mountPoint, 0o700), os.Mkdir(v.getPath(), 0o700)))
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, v.mountPoint)
+		a.runUpdates(time.Second)
+		require.NoError(t, v.setMounted(true))
+		_, violation = a.ReadBlock(1)
+	})
+	knownissue.ExpectFailure(t, "A store that is unmounted when it is first named", violation)
 }

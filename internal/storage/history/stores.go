@@ -267,6 +267,16 @@ func (s *objectStore) readObject(ctx context.Context, key string, isCopy bool) (
 	return data, err
 }
 
+// writeObject is Bucket.Write, if the store has its marker.
+func (s *objectStore) writeObject(ctx context.Context, keyPrefix string, data []byte) (key string, err error) {
+	return callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) (string, error) {
+		if err := s.checkMarker(ctx); err != nil {
+			return "", err
+		}
+		return bucket.Write(ctx, keyPrefix, data)
+	})
+}
+
 // StoreStatus is what a process has observed of one history store.
 type StoreStatus struct {
 	URL string

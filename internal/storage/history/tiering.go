@@ -310,12 +310,7 @@ func (r *tieringRound) encodeObject(heights interval.Range) (data []byte, keyPre
 func (r *tieringRound) writeObject(targets []*objectStore, keyPrefix string, data []byte) (key string) {
 	r.workCount++
 	for _, store := range targets {
-		written, err := callStore(r.ctx, store, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) (string, error) {
-			if err := store.checkMarker(ctx); err != nil {
-				return "", err
-			}
-			return bucket.Write(ctx, keyPrefix, data)
-		})
+		written, err := store.writeObject(r.ctx, keyPrefix, data)
 		store.setError(&store.writeErr, err)
 		if store.isWritable = err == nil; err == nil {
 			key, store.sizes[written] = written, int64(len(data))

@@ -181,6 +181,13 @@ func listObjectPaths(t *testing.T, storeDirectory string) []string {
 	return paths
 }
 
+// listStoreFiles is listObjectPaths with the markers and any other file.
+func listStoreFiles(t *testing.T, storeDirectory string) []string {
+	paths, err := filepath.Glob(filepath.Join(storeDirectory, history.BlockObjectPrefix, "*"))
+	require.NoError(t, err)
+	return paths
+}
+
 func TestSegmentsAreDroppedOnlyWithEnoughCopies(t *testing.T) {
 	blocks := extendPaymentChain(1, nil, tieredHeight)
 	for _, test := range []struct {
@@ -216,12 +223,15 @@ func TestNewArchiveAdoptsTheStoreAndWritesNothingToIt(t *testing.T) {
 		// Another network shares the store.
 		newTieredArchive(t, extendPaymentChain(2, nil, tieredHeight), 1, true, directory).runUpdates(time.Second)
 		newTieredArchive(t, blocks, 1, true, directory).runUpdates(time.Second)
-		paths := listObjectPaths(t, directory)
-		added := newTieredArchive(t, blocks, tieredHeight-12, true, directory)
+		paths := listStoreFiles(t, directory)
+		added := newTieredArchive(t, blocks, tieredHeight-12, true)
+		added.restart(func() {
+			added.options.Stores.URLs, added.options.MarksNewStores = []string{"file://" + directory}, false
+		})
 		require.Empty(t, added.ListBackfillRanges(), "the store was not listed yet")
 		added.runUpdates(2 * time.Second)
 		added.requireWhole()
-		require.Equal(t, paths, listObjectPaths(t, directory))
+		require.Equal(t, paths, listStoreFiles(t, directory))
 
 		// One copy in a store that is not durable is too few, so the blocks return to the disk.
 		cautious := newTieredArchive(t, blocks, tieredHeight-12, false, directory)

@@ -17,8 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/backup"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -179,10 +183,19 @@ func TestRunningNetworkGetsAStoreAndMovesToAnother(t *testing.T) {
 	n.startCommand("restart --all --history-store %s", second).expectExit(2, "may hold the only copy")
 	n.runCommand("restart --all --history-store %s --history-store %s", first, second)
 	n.waitForStatus("n0", "copy its objects to the second store", func(status client.Status) bool {
-		return len(status.HistoryStores) == 2 && len(inventory.Heights(status.TieredRanges).Subtract(status.HistoryStores[1].ProvenRanges)) == 0
+		return len(listBlockObjects(t, second)) >= len(listBlockObjects(t, first)) && len(status.HistoryStores) == 2 && len(inventory.Heights(status.TieredRanges).Subtract(status.HistoryStores[1].ProvenRanges)) == 0
 	})
 	require.Empty(t, n.getStatus("n0").Warnings)
-	n.runCommand("restart --all --history-store %s --durable-store", second)
+	damaged, err := os.OpenFile(listBlockObjects(t, second)[10], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = damaged.WriteAt(make([]byte, 100), 1000)
+	require.NoError(t, errors.Join(err, damaged.Close()))
+	n.waitUntil(func() error { // It is refused while the archive repairs an object whose damage it has found by itself.
+		if removal := n.startCommand("restart --all --history-store %s --durable-store", second); removal.waitForExit() != 0 {
+			return errors.New(removal.formatOutput())
+		}
+		return nil
+	})
 	require.NoError(t, os.RemoveAll(first))
 	n.runCommand("add --archive")
 	require.Equal(t, "file://"+second, n.waitForTieredHistory("n4").HistoryStores[0].URL)
@@ -317,4 +330,38 @@ func TestFailingS3StoreIsNamedWithoutItsCredentials(t *testing.T) {
 	for _, output := range outputs {
 		require.False(t, strings.Contains(output, keyID) || strings.Contains(output, secret), "%.2000s", output)
 	}
+}
+
+// The blocks of a copied network that shares the store would extend the chain in its own epoch.
+func TestRecoveryReadsNoStoreBesideAnIntactQuorum(t *testing.T) {
+	t.Parallel()
+	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
+	n.runCommand("up --nodes 3 --accounts %d --history-store %s --durable-store", accountCount, directory)
+	n.waitForBlocks("n0", 1)
+	require.NoError(t, os.RemoveAll(directory))
+	n.runCommand("recover --yes --force")
+}
+
+func TestNoCommandMarksTheBareMountPointOfAnUpgradedNetwork(t *testing.T) {
+	t.Parallel()
+	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
+	n.runCommand("generate --nodes 4 --history-store %s --durable-store %s", directory, prunedChainFlags)
+	// Release 4 recorded no IDs.
+	statePath := filepath.Join(n.directory, spec.StateFileName)
+	state, err := statefile.ReadJSON[spec.State](statePath)
+	require.NoError(t, err)
+	state.Settings.HistoryStores.IDs = nil
+	state.Settings.HistoryStoresSetAtUnixMs++
+	require.NoError(t, errors.Join(statefile.WriteJSON(vfs.OS{}, statePath, state), os.Remove(filepath.Join(n.directory, "nodes", "n0", nodeconfig.StoreIDsFileName))))
+	n.runCommand("up")
+	n.waitForTieredHistory("n0")
+
+	require.NoError(t, errors.Join(os.Rename(directory, directory+".volume"), os.Mkdir(directory, 0o700)))
+	n.runCommand("fault wipe n0")
+	n.runCommand("up --history-store %s --durable-store", directory)
+	n.waitForStatus("n0", "miss the store's blocks", func(status client.Status) bool {
+		return len(status.UnprovenRanges) > 0 && status.HistoryStores[0].Error != ""
+	})
+	n.runCommand("restart --all --history-store %s --durable-store", directory)
+	require.NoError(t, os.Remove(directory), "the mount point is not empty")
 }
