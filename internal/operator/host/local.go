@@ -38,7 +38,7 @@ const (
 	snapshotsDirectoryName = "snapshots"
 
 	// These match what snownet writes to its subdirectories. All other files there are the user's.
-	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName
+	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName + `|` + downFileName
 	snapshotEntryPattern = `[0-9a-f]{64}`
 	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays|registry|claimed-names)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
 

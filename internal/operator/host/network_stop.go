@@ -9,24 +9,41 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// stopFileName, beside the nodes' directories, holds NetworkStop.UnixNs.
-const stopFileName = "stopped-at"
+// These files, beside the nodes' directories, hold NetworkStop.UnixNs and NetworkStop.DownUnixNs.
+const (
+	stopFileName = "stopped-at"
+	downFileName = "down-at"
+)
 
 // ErrNetworkStopped refuses a start for a command that began before the network was stopped.
 var ErrNetworkStopped = errors.New("canceled, because the network was stopped")
 
+// RecordStopRequest is the request of RecordStopTask.
+type RecordStopRequest struct {
+	// IsTemporary says that the stop is a step of a command that starts the nodes again.
+	IsTemporary bool `json:"is_temporary,omitempty"`
+}
+
 // RecordStopTask cancels the commands of every directory that have begun by now.
-var RecordStopTask = Task[struct{}, struct{}]{Name: "record-stop", Run: func(_ context.Context, local *Local, _ struct{}) (struct{}, error) {
+var RecordStopTask = Task[RecordStopRequest, struct{}]{Name: "record-stop", Run: func(_ context.Context, local *Local, request RecordStopRequest) (struct{}, error) {
 	if genesisHash, err := local.GetGenesisHash(); err != nil || genesisHash.IsZero() {
 		return struct{}{}, err
 	}
-	return struct{}{}, statefile.WriteJSON(local.Environment.Files, local.getPath(nodesDirectoryName, stopFileName), time.Now().UnixNano())
+	writeTime := func(fileName string) error {
+		return statefile.WriteJSON(local.Environment.Files, local.getPath(nodesDirectoryName, fileName), time.Now().UnixNano())
+	}
+	if err := writeTime(stopFileName); err != nil || request.IsTemporary {
+		return struct{}{}, err
+	}
+	return struct{}{}, writeTime(downFileName)
 }}
 
 // NetworkStop describes a host's last RecordStopTask, by the host's clock. The zero value means none.
 type NetworkStop struct {
 	UnixNs int64         `json:"unix_ns"`
 	Age    time.Duration `json:"age_ns"`
+	// DownUnixNs is the time of the last stop that was not temporary.
+	DownUnixNs int64 `json:"down_unix_ns,omitempty"`
 }
 
 // CommandStart says when a command began, in terms that do not need the machines' clocks to agree.
@@ -50,7 +67,8 @@ func (l *Local) readLastStop() NetworkStop {
 	if err != nil {
 		return NetworkStop{}
 	}
-	return NetworkStop{unixNs, time.Since(time.Unix(0, unixNs))}
+	downUnixNs, _ := statefile.ReadJSON[int64](l.getPath(nodesDirectoryName, downFileName)) // 0 means none.
+	return NetworkStop{unixNs, time.Since(time.Unix(0, unixNs)), downUnixNs}
 }
 
 // startUnlessCanceled is startNode for a command that no stop has canceled. It checks again after the launch,

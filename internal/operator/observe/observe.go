@@ -292,7 +292,7 @@ func (o *Observer) queryHosts(ctx context.Context, group HostGroup, namesByHost 
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cutoff.recordConnection(address) }})
 		if limits.RecordsStop && address != inventory.LocalHost {
 			// The nodes must also stop on a full disk.
-			_, _ = host.RecordStopTask.Call(ctx, target, struct{}{})
+			_, _ = host.RecordStopTask.Call(ctx, target, host.RecordStopRequest{IsTemporary: spec.GetStopWatch(ctx) != nil})
 		}
 		reports, err := target.GetStatus(ctx, host.StatusRequest{Names: namesByHost[address], ProbeTimeoutMs: limits.ProbeTimeout.Milliseconds()})
 		visit(reports)

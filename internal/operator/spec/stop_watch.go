@@ -18,6 +18,8 @@ type stopWatch struct {
 	BeganAt time.Time
 	// knownStops has the first host.NetworkStop.UnixNs that each host has reported since BeganAt.
 	knownStops map[string]*int64
+	// knownDowns has the first host.NetworkStop.DownUnixNs of each host. IgnoreEarlierStops keeps it.
+	knownDowns map[string]int64
 }
 
 // WithStopWatch keeps the watch of an enclosing command, with which a nested one is canceled.
@@ -25,7 +27,7 @@ func WithStopWatch(ctx context.Context) context.Context {
 	if GetStopWatch(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, stopWatchKey{}, &stopWatch{BeganAt: time.Now(), knownStops: map[string]*int64{}})
+	return context.WithValue(ctx, stopWatchKey{}, &stopWatch{BeganAt: time.Now(), knownStops: map[string]*int64{}, knownDowns: map[string]int64{}})
 }
 
 func GetStopWatch(ctx context.Context) *stopWatch {
@@ -33,7 +35,7 @@ func GetStopWatch(ctx context.Context) *stopWatch {
 	return watch
 }
 
-// IgnoreEarlierStops is for a command that has called Down itself.
+// IgnoreEarlierStops is for a command that has called Down itself. CheckReports still notices a concurrent 'snownet down'.
 func (w *stopWatch) IgnoreEarlierStops() {
 	if w == nil {
 		return
@@ -66,10 +68,14 @@ func (w *stopWatch) CheckReports(requestedAt time.Time, reports map[string][]hos
 			continue
 		}
 		stop := hostReports[0].LastStop
-		if (host.CommandStart{Age: requestedAt.Sub(w.BeganAt), KnownStopUnixNs: w.knownStops[address]}).IsBefore(stop) {
+		knownDown, isKnown := w.knownDowns[address]
+		hasNewDown := isKnown && stop.DownUnixNs != 0 && stop.DownUnixNs != knownDown
+		if hasNewDown || (host.CommandStart{Age: requestedAt.Sub(w.BeganAt), KnownStopUnixNs: w.knownStops[address]}).IsBefore(stop) {
 			return fmt.Errorf("%w by 'snownet down'", ErrNetworkStopped)
 		}
-		w.knownStops[address] = &stop.UnixNs
+		if w.knownStops[address] = &stop.UnixNs; !isKnown {
+			w.knownDowns[address] = stop.DownUnixNs
+		}
 	}
 	return nil
 }

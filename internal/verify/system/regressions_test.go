@@ -91,3 +91,20 @@ func TestDrainCountsNoArchiveNodeThatAnotherDirectoryHasDrained(t *testing.T) {
 		w.requireSuccess(w.checkArchiveCount(len(archives)))
 	}))
 }
+
+// The delays span the moment at which 'recover' records its own stop on the hosts.
+func TestDownCancelsARecoveryThatIsStoppingTheNodes(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.siteCount, l.linkDelay = 2, 10*time.Millisecond }, func(w *world) {
+		defer w.exemptFromLatency()()
+		w.changeEpisode(func(e *episodeState) { e.hasRecovery, e.actionCount = true, 2 })
+		for delay := 20 * time.Millisecond; delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
+			recovery := w.startCommand(w.operators[1], w.formatRecovery("--force")...)
+			w.sleep(delay)
+			w.requireCommand(w.operators[0], "down")
+			recovery.wait()
+			w.requireSuccess(w.checkProcesses("no node", func(*nodeProcess) bool { return false }))
+			w.requireCommand(w.operators[0], "up", "--timeout=30s")
+		}
+	}))
+}
