@@ -128,7 +128,7 @@ func (a *accessWorld) attachOthers(owner *computer) {
 	for other, path := range map[*computer]string{
 		a.findOtherOwner(owner): filepath.Join(owner.directory, "operator.json"), a.operator: a.issueCredential(owner, "operator", a.drawName()),
 	} {
-		a.requireCommand(other, "attach", path, "--hosts", a.writeHostsFile(other))
+		a.requireCommand(other, "attach", path)
 	}
 }
 
