@@ -74,7 +74,7 @@ func (a *testAgent) serve(t testing.TB) {
 		}
 	}
 	if a.releasePort != nil {
-		a.releasePort()
+		defer a.releasePort() // SO_REUSEADDR lets the listener bind first, so no other socket can take the port.
 	}
 	listener, err := net.Listen("tcp", a.address)
 	require.NoError(t, err)

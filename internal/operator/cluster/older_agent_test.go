@@ -18,7 +18,7 @@ import (
 // serveAPIVersion1 replaces the agent with one that has only the paths /v1/, and fails the test if one is called.
 func (a *testAgent) serveAPIVersion1(t *testing.T) {
 	a.stop()
-	a.releasePort()
+	defer a.releasePort()
 	own, err := credential.Read(a.options.CredentialFile)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", a.address)
