@@ -1,12 +1,13 @@
-# Four errors of the system test that failed one seed each
+# Five errors of the system test that failed one seed each
 
-Found by the [system test](../system-test.md), in 1,200 new seeds.
+Found by the [system test](../system-test.md), mostly in new seeds.
 
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | 41754 | An action wrote a control file on a removed host | `findProcess` returned a superseded copy, which had started last | It prefers a live process |
 | 41875 | A node found its own mark locked | A simulated pause deferred the release of a lock, but not the next acquisition | `TestPausedProcessTakesALockThatItHasReleased` |
 | 41948 | The remedies never removed a damaged label | Labels had gained a checksum, with a new error text | The remedies match both texts |
+| 142 | No answer for 30 s, and no connection | Every node that the Pool knew moved to a new address. The only other had joined 5 s before, and a Pool looks for nodes every 10 s | The clients then get the new addresses, as when all hosts move |
 | 42227 | `drain n4`: "there is no node" | Another operator had added n4, whose directory was then unmounted | The operator runs `status` before the fault |
 
 The last is also a limit of the product, which remains. An operator's directory learns of nodes only from their hosts, so it cannot drain a node that it has never seen there. The directory that added the node can.

@@ -36,6 +36,7 @@ type submission struct {
 
 // clients are the SDK's users, on a machine that reaches every node that is on.
 type clients struct {
+	startedAt  time.Time
 	httpClient *http.Client
 	// pool is replaced only if every node has moved.
 	pool        atomic.Pointer[client.Pool]
@@ -64,7 +65,7 @@ func (c *clients) connectNode(target *nodeProcess) *client.Client {
 func (w *world) startClients() {
 	self := w.clientMachine.Start(machine.Command{Arguments: []string{getBinaryPath(w.clientMachine, defaultRelease), clientProgram}})
 	dialer, running := self.GetEnvironment().Transport, w.listRunningNodes()
-	c := &clients{httpClient: httpclient.NewWithDialer(&http.Transport{IdleConnTimeout: 5 * time.Second}, dialer), disturbedAt: time.Now()}
+	c := &clients{httpClient: httpclient.NewWithDialer(&http.Transport{IdleConnTimeout: 5 * time.Second}, dialer), startedAt: time.Now(), disturbedAt: time.Now()}
 	w.chain.genesisHash, w.chain.depth, w.chain.outcomes = running[0].config.GenesisHash.String(), w.depth, map[nonceKey]outcome{}
 	var seedErr, signerErr error
 	c.seed, seedErr = keys.ReadSeed(filepath.Join(w.operators[0].directory, "account-seed"))

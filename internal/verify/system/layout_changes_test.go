@@ -49,18 +49,35 @@ func (w *world) runWhileOff(change func() error, hosts ...*computer) {
 	w.sleep(time.Second)
 }
 
+// poolRefreshInterval is the time in which a client.Pool learns of a new node.
+const poolRefreshInterval = 10 * time.Second
+
+// beginAddressChange is for a move of the nodes of hosts. If the clients may know no other node, from which to learn
+// an address, they are exempt from P3 until the result is called, which gives them the new addresses.
+func (w *world) beginAddressChange(hosts ...*computer) (endChange func()) {
+	started := readLocked(w, func() []*nodeProcess { return w.nodes })
+	for _, running := range w.listRunningNodes() {
+		first := started[slices.IndexFunc(started, func(other *nodeProcess) bool { return other.getAPIURL() == running.getAPIURL() })]
+		isKnown := time.Since(first.StartedAt) > poolRefreshInterval || first.StartedAt.Before(w.clients.startedAt)
+		if isKnown && !slices.ContainsFunc(hosts, func(host *computer) bool { return host.Machine == running.Machine }) {
+			return func() {}
+		}
+	}
+	endExemption := w.exemptFromLatency()
+	return func() {
+		if running := w.listRunningNodes(); len(running) > 0 {
+			w.openPool(running)
+		}
+		endExemption()
+	}
+}
+
 // swapAddresses exchanges the disks of two hosts, which is the same to everybody else.
 func (w *world) swapAddresses(random *rand.Rand) {
 	hosts := shuffleSlice(random, w.listHosts(false))[:2]
 	w.requireOperator()
 	w.continueEpisode()
-	movesAllNodes := !slices.ContainsFunc(w.listRunningNodes(), func(running *nodeProcess) bool {
-		return running.Machine != hosts[0].Machine && running.Machine != hosts[1].Machine
-	})
-	if movesAllNodes { // No node is left from which a client could learn an address.
-		defer w.exemptFromLatency()()
-		defer func() { w.openPool(w.listRunningNodes()) }()
-	}
+	defer w.beginAddressChange(hosts...)()
 	w.swapImages(hosts[0], hosts[1])
 	w.runWhileOff(func() error {
 		first, second := hosts[0].directory, hosts[1].directory
@@ -154,6 +171,7 @@ func (w *world) returnReplacedHost(random *rand.Rand) {
 	diskPath := filepath.Join(ensureDirectory(filepath.Join(spare.Root, unmountedDirectoryName, "replaced")), networkDirectoryName)
 	w.requireOperator()
 	w.changeEpisode(func(e *episodeState) { e.hasDiskFault, e.destroyedDiskCount = true, 1 })
+	endAddressChange := w.beginAddressChange(spare)
 	w.runWhileOff(func() error { return os.Rename(spare.directory, diskPath) }, spare)
 	w.addReleases(spare)
 	w.operate(random, operation{arguments: []string{"up", "--timeout=20s"}, operator: operator})
@@ -164,6 +182,7 @@ func (w *world) returnReplacedHost(random *rand.Rand) {
 		return cmp.Or(os.RemoveAll(repaired.directory), os.Rename(diskPath, repaired.directory), os.Remove(filepath.Dir(diskPath)))
 	}, repaired)
 	w.operate(random, operation{arguments: []string{"up", "--hosts", w.writeHostsFile(operator), "--timeout=60s"}, operator: operator})
+	endAddressChange()
 	w.restoreHealth()
 	w.changeEpisode(func(e *episodeState) { e.actionCount = 1 })
 	w.sleep(copyLossDelay)
