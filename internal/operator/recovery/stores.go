@@ -89,13 +89,13 @@ func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.
 	return tree, nil
 }
 
-// chooseTip returns the last block to keep. A branch that ends in none of ownEpochs may be a clone's, so the
+// chooseTip returns the last block to keep. A branch that does not end in ownEpoch may be a clone's, so the
 // operator may also keep only the blocks below it. keepID selects among several branches.
-func (t storedTree) chooseTip(ownEpochs []uint32, keepID chain.Hash) (*storedBlock, error) {
+func (t storedTree) chooseTip(ownEpoch uint32, keepID chain.Hash) (*storedBlock, error) {
 	blocks := slices.SortedFunc(maps.Values(t), func(a, b *storedBlock) int {
 		return cmp.Or(cmp.Compare(b.Height, a.Height), compareIDs(a.BlockID, b.BlockID))
 	})
-	isOwn := func(block *storedBlock) bool { return block.parent == nil || slices.Contains(ownEpochs, block.Epoch) }
+	isOwn := func(block *storedBlock) bool { return block.parent == nil || block.Epoch == ownEpoch }
 	tips := collections.Filter(blocks, func(block *storedBlock) bool { return !block.hasChild })
 	if !slices.ContainsFunc(tips, isOwn) {
 		tips = append(tips, blocks[slices.IndexFunc(blocks, isOwn)])
@@ -202,14 +202,23 @@ func listStore(ctx context.Context, hosts []host.Host, request storeRequest) ([]
 	return nil, err
 }
 
+// findLatestEpoch returns the greatest epoch that one of nodes or its host knows of. The settings lack that of a restore.
+func findLatestEpoch(nodes []Node) (epoch uint32) {
+	for _, node := range nodes {
+		epoch = max(epoch, node.Epoch, node.KnownEpoch)
+	}
+	return epoch
+}
+
 // copyFromStores extends the kept branch by the blocks that only the history stores hold, and reports whether there were any.
 func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err error) {
 	source, err := r.branch.findSource(r.nodes)
 	if err != nil {
 		return false, err
 	}
+	epoch := max(r.guard.recorded.Epoch, findLatestEpoch(slices.Concat(r.nodes, r.drained)))
 	// A quorum's disks hold or lock every accepted block of their epoch, so a later one in a store is that of a copied network.
-	plan, epoch := r.report.Plan, max(source.Epoch, r.guard.recorded.Epoch)
+	plan := r.report.Plan
 	if plan != nil && source.Epoch == epoch && r.guard.IsQuorum(plan.IntactCount, plan.RosterSize) {
 		return false, nil
 	}
@@ -221,7 +230,7 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	if err != nil {
 		return false, err
 	}
-	tip, err := tree.chooseTip([]uint32{epoch}, r.options.Keep)
+	tip, err := tree.chooseTip(epoch, r.options.Keep)
 	if err != nil || tip.parent == nil {
 		return false, err
 	}

@@ -29,7 +29,7 @@ func (n *testNetwork) copyFromObjects(objects ...*storedObject) (height uint64, 
 	ctx := n.t.Context()
 	tree, err := readStoredTree(ctx, objects, n.surveyNodes()[0].Head)
 	require.NoError(n.t, err)
-	tip, err := tree.chooseTip([]uint32{0}, n.keepID)
+	tip, err := tree.chooseTip(findLatestEpoch(n.surveyNodes()), n.keepID)
 	if err == nil {
 		err = copyStoredBranch(ctx, n, "n0", tip, n.keepID)
 	}
@@ -84,9 +84,8 @@ func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
 func TestBranchOfAnEndedEpochNeedsAChoice(t *testing.T) {
 	n := newTestNetwork(t, 9)
 	n.runNode(0, 5)
-	tree, err := readStoredTree(t.Context(), []*storedObject{newStoredObject(n.blocks[1:]...)}, n.surveyNodes()[0].Head)
-	require.NoError(t, err)
-	_, err = tree.chooseTip([]uint32{9}, chain.Hash{})
+	n.recordedEpoch = 9
+	_, err := n.copyFromObjects(newStoredObject(n.blocks[1:]...))
 	require.ErrorContains(t, err, n.blocks[5].ID.String())
 }
 
