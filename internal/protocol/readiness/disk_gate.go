@@ -21,6 +21,8 @@ const (
 	witnessTimeout = liveness.MaxTimeout
 	// resumedWitnessTimeout replaces it for a node that has served, whose clients count on P3 from its resumption.
 	resumedWitnessTimeout = 800 * time.Millisecond
+	// coldWitnessTimeout bounds a cold start's wait for every member. With a round of votes after it, it must fit in P3's 2 s.
+	coldWitnessTimeout = time.Second
 	// maxSkippedSequence is beyond any real count of votes. It keeps a faulty peer from making the sequence overflow.
 	maxSkippedSequence = 1 << 48
 	// maxListedNames caps the node names in a health reason.
@@ -189,7 +191,7 @@ func (g *Gates) updateDiskGate() {
 
 // hasEnoughWitnesses reports whether enough peers have had the chance to expose an old disk. In a
 // roster too small for the slack, that is a quorum and, for up to witnessTimeout, every unsuspected member.
-// A cold start waits that long for every member.
+// A cold start waits up to coldWitnessTimeout for every member.
 func (g *Gates) hasEnoughWitnesses() bool {
 	disk, members, size := &g.disk, g.peers.GetRoster(), g.peers.GetSpan().Size
 	minCount := snow.GetQuorumSize(g.step.Parameters.Theta, size)
@@ -205,8 +207,9 @@ func (g *Gates) hasEnoughWitnesses() bool {
 		}
 	}
 	// Witnesses that are starting too may have been restored too, and a slow member looks like a stopped one.
-	if !g.hasServed && disk.checkedWitnesses.Count() < witnessSampleSize && !g.hasWitnessOfEveryQuorum() {
-		return g.step.AwaitDeadline(disk.witnessDeadline)
+	if !g.hasServed && disk.checkedWitnesses.Count() < witnessSampleSize && !g.hasWitnessOfEveryQuorum() &&
+		!g.step.AwaitDeadline(disk.witnessDeadline-witnessTimeout+coldWitnessTimeout) {
+		return false
 	} else if size >= minRosterWithSlack {
 		return true
 	}

@@ -6,7 +6,7 @@
 //  1. Disk. Peers remember the highest vote sequence that they have heard from each member. The node waits for the
 //     answers of 11 peers or of a majority, whichever is fewer. In a roster under ten it waits for a quorum, and
 //     briefly for every unsuspected member. If too few of the peers have checked their own disks, as in a cold start,
-//     it waits up to 2 s for every member. An unverified log needs every member, or enough members with checked disks
+//     it waits up to 1 s for every member. An unverified log needs every member, or enough members with checked disks
 //     that each quorum contains one.
 //  2. Voting. The node holds a chain as high as any that those peers have accepted.
 //  3. Reads. Every answer states the greatest height at which its sender has locked or accepted a block. The node

@@ -237,7 +237,7 @@ func TestBlockLevelRestoreOfAThirdOfTheRosterIsReported(t *testing.T) {
 
 func TestBlockLevelRestoreBesideDistantWitnessesAcceptsNoRival(t *testing.T) {
 	for _, nodeCount := range []int{6, 12, 30} {
-		for _, delay := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, delay := range []time.Duration{700 * time.Millisecond, 900 * time.Millisecond} {
 			t.Run(fmt.Sprintf("nodes=%d/delay=%s", nodeCount, delay), func(t *testing.T) {
 				runScenario(t, 1, nodeCount, func(t *testing.T, c *Cluster) {
 					c.restoreTwoOfSix(false)
@@ -253,11 +253,28 @@ func TestBlockLevelRestoreBesideDistantWitnessesAcceptsNoRival(t *testing.T) {
 	}
 }
 
+func TestRestartBesideAnAbsentFifthKeepsP3(t *testing.T) {
+	for _, nodeCount := range []int{5, 10} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runScenario(t, 4, nodeCount, func(_ *testing.T, c *Cluster) {
+				for _, n := range c.nodes[1:] {
+					n.kill()
+				}
+				c.runFor(500 * time.Millisecond)
+				for _, n := range c.nodes[1 : nodeCount*4/5] {
+					n.start()
+				}
+				c.requireProgress(1, 2*time.Second)
+			})
+		})
+	}
+}
+
 func TestBlockLevelRestoreBesideSlowWitnessesIsReported(t *testing.T) {
 	runScenario(t, 1, 6, func(t *testing.T, c *Cluster) {
 		c.restoreTwoOfSix(false)
 		for _, witness := range c.nodes[4:] {
-			witness.degradation.delay = 3 * time.Second
+			witness.degradation.delay = 2 * time.Second
 			witness.start()
 		}
 		c.requireReportedFork(t)
