@@ -64,12 +64,12 @@ The first one assumed that no release had opened accounts yet. Release 4 had, so
 An index can have had another owner only if an epoch began before its opening. A network that was never recovered or restored therefore works as in release 4.
 Admission suffices, since validators do not lie. I first assumed that a recovery empties every pool, but a node that missed it passes its pending transfers to its next engine. That now drops those whose receiver has another opening key (`TestPendingTransferPassesOnlyToAChainWithTheSameReceiver`).
 A node learns from gossip whether a validator runs release 4.
-Until none does, it admits what that release would. The set of opening keys is gone, and an account takes 176 bytes again.
+Until none does, an account that needs its key cannot be paid. At first a node admitted a bare index meanwhile, [which paid later owners](bugs/bug-release-4-peer-disables-receiver-check.md). The set of opening keys is gone, and an account takes 176 bytes again.
 
 What it leaves:
 
 - A client that learns an index on a restored clone, and pays it without a key on the original chain, pays that chain's owner. On the clone it needs the key.
 - Accounts that share an opening key are not told apart, so a payment can reach another account of the same key holder.
-- For a few seconds at the end of an upgrade, one node may refuse a bare index that another admits.
+- During an upgrade, a node of release 4 admits a bare index that the others refuse.
 - `check` sends no transfer with a key, because that would end the way back to release 4.
 - The repeated `account open` needed [a fix of its own](bugs/bug-repeated-open-makes-two-accounts.md).

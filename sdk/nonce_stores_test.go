@@ -174,15 +174,18 @@ func TestPayoutOfRelease4ToAnOpenedAccountIsPaidOnce(t *testing.T) {
 	runWithStoreFiles(t, func(t *testing.T, call driver, files *storeFiles) {
 		s := newSceneOn(t, apitest.StartForTest(t, 1).StartFork(t, 0, 7))
 		paid := client.Payment{From: 1, To: openedAccount, Amount: 10, Nonce: firstNonce, Reference: 1}
-		s.Nodes[0].SetRelease4Peer(true)
-		payInBlock(t, s.Network, s.signer.Sign(s.GetKey(1), paid))
+		s.AcceptUnchecked(paid)
 		s.AcceptBlocksEvery(20 * time.Millisecond)
 		store := strings.ReplaceAll(formatRelease4Store(s.Genesis.Hash.String()+":1", "", 2), `"receiver":2`, fmt.Sprint(`"receiver":`, openedAccount))
 		sent := request{Call: "pay", Path: files.writeStore([]byte(store)), Account: openedAccount, Key: s.key.String(), Seed: hex.EncodeToString(s.GetKey(1).Seed())}
 		call.connect(client.Position{}, callTimeout, s.Nodes[0].URL)
-		for round, hasRelease4Peer := range []bool{true, false, true} {
-			s.Nodes[0].SetRelease4Peer(hasRelease4Peer)
-			for reference := uint64(1); reference <= uint64(round)+2; reference++ {
+		// Beside release 4, such an account gets no new payment, but an earlier one keeps its outcome.
+		for _, round := range []struct {
+			hasRelease4Peer bool
+			lastReference   uint64
+		}{{true, 1}, {false, 4}, {true, 4}} {
+			s.Nodes[0].SetRelease4Peer(round.hasRelease4Peer)
+			for reference := uint64(1); reference <= round.lastReference; reference++ {
 				sent.Reference, sent.Amount = reference, 10*reference
 				received := call(sent)
 				require.Equal(t, client.StatusAccepted, received.Status, "%+v", received)

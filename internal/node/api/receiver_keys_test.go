@@ -32,6 +32,8 @@ func TestReceiverKeyIsNeededOnlyForAnOpeningAfterARecovery(t *testing.T) {
 	require.Equal(t, client.StatusAccepted, submit(client.NewOpening(1, key, 0, 0)))
 	network = network.StartFork(t, 1, 1)
 	require.Equal(t, client.StatusAccepted, submit(client.NewOpening(1, key, 0, 1)))
+	paidOnRelease4 := client.Payment{From: 1, To: laterAccount, Nonce: 5}
+	network.AcceptUnchecked(paidOnRelease4)
 
 	for index, test := range []struct {
 		hasRelease4Peer bool
@@ -42,8 +44,9 @@ func TestReceiverKeyIsNeededOnlyForAnOpeningAfterARecovery(t *testing.T) {
 		{false, client.Payment{To: laterAccount, Nonce: 3}, client.CodeUnknownAccount},
 		{false, client.Payment{To: laterAccount, Nonce: 3, PublicKey: otherKey}, client.CodeUnknownAccount},
 		{true, client.Payment{To: laterAccount, Nonce: 3, PublicKey: key}, client.CodeUnavailable},
-		{true, client.Payment{To: laterAccount, Nonce: 3}, client.StatusAccepted},
-		{false, client.Payment{To: laterAccount, Nonce: 3}, client.StatusAccepted}, // A resend after the upgrade.
+		{true, client.Payment{To: laterAccount, Nonce: 3}, client.CodeUnavailable},
+		{true, client.Payment{To: earlierAccount, Nonce: 3}, client.StatusAccepted},
+		{false, paidOnRelease4, client.StatusAccepted}, // A resend after the upgrade.
 		{false, client.Payment{To: laterAccount, Nonce: 4, PublicKey: key}, client.StatusAccepted},
 	} {
 		network.Nodes[0].SetRelease4Peer(test.hasRelease4Peer)
@@ -51,6 +54,6 @@ func TestReceiverKeyIsNeededOnlyForAnOpeningAfterARecovery(t *testing.T) {
 		require.Equal(t, test.expected, submit(test.payment), "case %d", index)
 		account, err := client.New(network.Nodes[0].URL).GetAccount(t.Context(), test.payment.To)
 		require.NoError(t, err)
-		require.Equal(t, test.payment.To == laterAccount && !test.hasRelease4Peer, account.NeedsOpeningKey, "case %d", index)
+		require.Equal(t, test.payment.To == laterAccount, account.NeedsOpeningKey, "case %d", index)
 	}
 }

@@ -154,6 +154,14 @@ func (n *Network) StartFork(t testing.TB, keptHeight uint64, epoch uint32) *Netw
 	return fork
 }
 
+// AcceptUnchecked accepts a block with a transfer between two indexes that no node has checked, as if release 4 had admitted it.
+func (n *Network) AcceptUnchecked(payment client.Payment) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	unsigned := chain.Payment{From: payment.From, To: payment.To, Amount: payment.Amount, Nonce: payment.Nonce, Reference: payment.Reference}
+	n.commitBlock(chain.Header{Proposer: 1}, nil, []chain.Transfer{{Payment: unsigned}})
+}
+
 func (n *Network) isKeyReplaced(transfer *chain.Transfer) bool {
 	return n.state.GetKeys(nil).CheckTransfer(transfer, n.state.Height+1) == keytable.Replaced
 }
