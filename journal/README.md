@@ -18,6 +18,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [failure-detection](failure-detection.md) | Heartbeat counters in the polls |
 | | [transfer-path](transfer-path.md) | Collectors, the relay tree and transfer IDs |
 | | [failover](failover.md) | What happens in the second after a fifth of the validators stop |
+| | [takeovers-in-small-rosters](takeovers-in-small-rosters.md) | Four causes of late transfers after repeated faults of the proposer |
 | | [racing-proposers](racing-proposers.md) | Rival blocks at every height |
 | | [early-and-staggered-rounds](early-and-staggered-rounds.md), [their proof](early-and-staggered-rounds-proof.md) | Fewer and earlier queries, and shorter blocks |
 | | [failure-detector](failure-detector.md), [role-placement](role-placement.md), [degraded-links](degraded-links.md) | When a proposer is replaced, who gets a role, and who is routed around |
@@ -32,6 +33,8 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [recovery-branches](recovery-branches.md), [epoch-numbers](epoch-numbers.md) | Which chain a recovery continues |
 | | [labeled-directories](labeled-directories.md), [archive-set](archive-set.md) | Which disk is which, and who keeps old blocks |
 | | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |
+| | [replay-start](replay-start.md), [statement-cursors](statement-cursors.md), [nonce-store-checksums](nonce-store-checksums.md) | What a client keeps, and how it names its chain |
+| | [store-markers](store-markers.md) | How a history store is proven, and who may mark one |
 | | [backup](backup.md) | What a backup holds, and how new nodes get it |
 | | [cost-of-proofs](cost-of-proofs.md) | What these mechanisms cost together |
 | | [input-without-effect](input-without-effect.md), [verdicts-without-evidence](verdicts-without-evidence.md) | Refusing ignored input; exit status 3 |
@@ -60,6 +63,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | Tools | [launcher](launcher.md) | Processes, ports and agents, from one host to 1,000 |
 | | [logged-blocks](logged-blocks.md), [name-claim](name-claim.md) | Blocks that only a log holds; a second process with a node's name |
 | | [host-identity](host-identity.md) | Telling processes, directories, releases and hosts apart; secrets; full disks |
+| | [host-registry](host-registry.md), [access-on-purpose](access-on-purpose.md) | One list of hosts and one access policy for all operators |
 | | [concurrent-commands](concurrent-commands.md) | The inventory, reservations, overlapping faults and the event log |
 | | [changing-fleet](changing-fleet.md) | Finding every validator, removing hosts, and timeouts that follow progress |
 | | [client-failover](client-failover.md), [load-generation](load-generation.md) | The transfer stream, failover and open-loop load |
@@ -74,6 +78,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [check-of-account-changes](check-of-account-changes.md) | An outside check of account changes, the packages and the quarantine's backfill |
 | | [check-of-the-batched-path](check-of-the-batched-path.md) | An outside check of batches, verdicts, paged snapshots and history stores |
 | | [random-data-loss](random-data-loss.md) | Random backups, recoveries and disk faults, checked against a tree of all blocks |
+| | [system-test-batches](system-test-batches.md), [tester-passes](tester-passes.md) | Every batch of seeds, and every pass of testers, since release 4 |
 | | [flaky-tests](flaky-tests.md) | Finding the tests that depend on timing |
 | | [fault-runs](fault-runs.md), [membership-runs](membership-runs.md), [scale-runs](scale-runs.md), [dense-runs](dense-runs.md), [one-machine-runs](one-machine-runs.md) | Every run on real processes, failures included |
 | | [command-times](command-times.md), [version-comparison](version-comparison.md) | The time of every command and API call; the first version and release 3 beside this code |

@@ -1,7 +1,7 @@
 # Open finds
 
 Models that tested payments, drains, recovery and distant sites reproduced these bugs on real processes. None is fixed.
-The names are those of the [known issues](../docs/known-issues.md).
+The names are those of the [known issues](../README.md#known-issues).
 
 ```sh
 go build ./cmd/snownet

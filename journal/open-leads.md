@@ -1,6 +1,6 @@
 # Suspected bugs that nobody has reproduced
 
-Models that tested the system saw these once, or found them by reading. None has a test. [Known issues](../docs/known-issues.md) lists the confirmed bugs.
+Models that tested the system saw these once, or found them by reading. None has a test. [Known issues](../README.md#known-issues) lists the confirmed bugs.
 
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bugs/bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bugs/bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.

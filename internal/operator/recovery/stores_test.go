@@ -98,5 +98,5 @@ func TestBlockOfACopiedNetworkIsNotKeptAfterTheLossOfAQuorum(t *testing.T) {
 	if height, _ := n.copyFromObjects(newStoredObject(copied)); height > 5 {
 		violation = fmt.Errorf("the survivor has accepted the copy's block %d", height)
 	}
-	knownissue.ExpectFailure(t, "A copied network that shares a store", violation)
+	knownissue.ExpectFailure(t, "copied-network-shares-store", violation)
 }

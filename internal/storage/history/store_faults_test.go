@@ -412,5 +412,5 @@ func TestStoreThatIsUnmountedWhenItIsFirstNamedGetsNoLastCopy(t *testing.T) {
 		require.NoError(t, v.setMounted(true))
 		_, violation = a.ReadBlock(1)
 	})
-	knownissue.ExpectFailure(t, "A store that is unmounted when it is first named", violation)
+	knownissue.ExpectFailure(t, "store-unmounted-when-first-named", violation)
 }

@@ -1,0 +1,14 @@
+# Passes of testers since release 4
+
+Every tester was a model that had written none of the code. Each had 30 to 55 minutes on three or four cores, and showed its finds on unchanged binaries.
+
+| Pass | Part | Finds | What held |
+| --- | --- | --- | --- |
+| 1 | The core, with a record of clients' requests | [A resync restored an abandoned branch](bugs/bug-resync-restores-abandoned-branch.md), and [two duplicates stayed](bugs/bug-simultaneous-duplicates-both-stay.md) | 438 faults, 660,000 submissions and 63,000 reads on 3 to 36 nodes. Four late answers of 2.4 to 4.3 s were not traced, and resemble [a wait for a key](bugs/bug-old-key-waits-for-new-key.md). |
+| 1 | Clients and proxies | Three [behind nginx](bugs/bug-pool-behind-nginx.md), and [release 4's payouts](bugs/bug-payer-after-upgrade.md) | 360,000 answers under 49 faults |
+| 1 | The operator's tools | [Release 4's chains had become invalid](bugs/bug-receiver-key-invalidates-release-4.md), and so had resends. The resync again. A power loss undid `down --delete`. | 12 upgrades and rollbacks without those triggers, and 23 power losses during commands |
+| 2 | The fixes of the core | A read of a missing block delayed other reads | 307 faults of the proposer, 248 of them beside release 4, with no transfer over 1.63 s. 42,153 answers across 640 key changes |
+| 2 | History stores | Six, of which the worst let `recover` keep a copied network's blocks | Replacing a store, giving one up and draining the only archive, under load. Five recoveries from stores |
+| 2 | Replays, SDKs and read budgets | Four, of which the worst [paid a later owner](bugs/bug-release-4-peer-disables-receiver-check.md) | 4,800 rows across restores and recoveries, 4,080 payouts across an upgrade, and five floods of reads |
+| 2 | Commands for the whole network | Six, of which five gave two chains after `down --delete` and `restore` | A rollback and a recovery under load, 12 canceled restores, and two operators' random commands |
+| 2 | Access | Eight, in revocations and TLS | 145 random steps of two owners. P3 across four rotations and four revocations at 1,000 transfers/s |
