@@ -47,7 +47,7 @@ type Usage struct {
 	SentBytes           uint64  `json:"sent_bytes"`
 	WrittenBytes        uint64  `json:"written_bytes"`
 	AllocatedBytes      uint64  `json:"allocated_bytes"`
-	// LiveHeapBytes is 0 unless the request asked for a collection.
+	// LiveHeapBytes includes the stacks of goroutines. It is 0 unless the request asked for a collection.
 	LiveHeapBytes uint64 `json:"live_heap_bytes,omitempty"`
 
 	IsBackup    bool `json:"backup,omitempty"`
@@ -77,7 +77,7 @@ func Serve(ctx context.Context, name string, getUsage func() Usage) error {
 		usage.AllocatedBytes = readRuntimeMetric("/gc/heap/allocs:bytes")
 		if request.FormValue("gc") == "1" {
 			runtime.GC()
-			usage.LiveHeapBytes = readRuntimeMetric("/gc/heap/live:bytes")
+			usage.LiveHeapBytes = readRuntimeMetric("/gc/heap/live:bytes") + readRuntimeMetric("/memory/classes/heap/stacks:bytes")
 		}
 		_ = json.NewEncoder(writer).Encode(usage) // It fails only if the caller has left.
 	})

@@ -1,14 +1,11 @@
 package diagnostics
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // The canary finds a leak by LiveHeapBytes, and most of a blocked goroutine's memory is its stack.
@@ -32,9 +29,5 @@ func TestLiveMemoryCountsTheStacksOfLeakedGoroutines(t *testing.T) {
 	require.GreaterOrEqual(t, readRuntimeMetric("/memory/classes/heap/stacks:bytes"), uint64(goroutineCount*stackBytes))
 	after, err := client.ReadUsage(t.Context(), true)
 	require.NoError(t, err)
-	var violation error
-	if growth := int64(after.LiveHeapBytes - before.LiveHeapBytes); growth < goroutineCount*stackBytes/2 {
-		violation = fmt.Errorf("LiveHeapBytes grew by %d, expected about %d", growth, goroutineCount*stackBytes)
-	}
-	knownissue.ExpectFailure(t, "canary-misses-goroutine-stacks", violation)
+	require.Greater(t, after.LiveHeapBytes, before.LiveHeapBytes+goroutineCount*stackBytes/2)
 }
