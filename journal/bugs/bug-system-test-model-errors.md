@@ -10,4 +10,7 @@ Found by the [system test](../system-test.md), mostly in new seeds.
 | 142 | No answer for 30 s, and no connection | Every node that the Pool knew moved to a new address. The only other had joined 5 s before, and a Pool looks for nodes every 10 s | The clients then get the new addresses, as when all hosts move |
 | 42227 | `drain n4`: "there is no node" | Another operator had added n4, whose directory was then unmounted | The operator runs `status` before the fault |
 
-The last is also a limit of the product, which remains. An operator's directory learns of nodes only from their hosts, so it cannot drain a node that it has never seen there. The directory that added the node can.
+The last two are also limits of the product, which remain. Their corrections narrow a check, so each has an expected failure.
+
+- `TestPoolFindsANewNodeAfterAllKnownNodesHaveMoved`: a Pool that loses every address that it knows cannot find a node that joined in the last 10 s.
+- `TestDrainOfAnUnmountedNodeThatAnotherDirectoryHasAdded`: a directory learns of nodes from their hosts and the roster, so it cannot drain an evicted node that it has never seen. The directory that added the node can.
