@@ -189,7 +189,10 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 		w.recoverChain(operator, status, round, "--force") // An interrupted recovery has announced its epoch to a minority.
 		return false
 	}
-	diverged := status.listNames(func(listed nodeStatus) bool { return listed.Health == client.HealthDiverged })
+	// The remedy for a faulty release is the rollback, which the next round forces. A resync of every node would lose the chain.
+	diverged := status.listNames(func(listed nodeStatus) bool {
+		return listed.Health == client.HealthDiverged && !isFaulty(listed.Release)
+	})
 	for _, directory := range filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive && slices.Contains(diverged, other.name) }) {
 		// The forced command may remove a last copy. Only an archive node must restore its blocks from the quarantine.
 		directory.machine.ReadDisk(func() { w.endangerHeights(readHeldHeights(directory.getDataPath()))() })
