@@ -13,7 +13,7 @@ holder's access, or locked the operator out. [The first design](access.md) still
 | Where is the policy's one true copy? | Nowhere. Each part merges in its own order: generations by number, TLS by its counter, grants as a union | On the chain: a stopped or deleted network could then change no credential, and the secrets would be in blocks |
 | How does a merge know that secrets must be replaced? | A host's revocation marks the generations as exposed | A count of revoked hosts in each generation: every policy of release 4 with a revoked host would have rotated at the next `up` |
 | Who stores a TLS switch first? | The hosts | The directory, as for keys: an interrupted switch would wait there for a later `sync`, on a running network |
-| A host that missed a change? | Its agent asks three hosts before it starts a node, and one every 5 s. A host gives out only a signed policy without a rotation in progress, and only to a valid host | Refusing the change while a host is down: one dead host would block a revocation. Gossip between nodes: a new message that release 4 lacks |
+| A host that missed a change? | Its agent asks three hosts before it starts a node, and one every 5 s. Hosts that got the change also offer it. A host gives out only a signed policy without a rotation in progress, and only to a valid host | Refusing the change while a host is down: one dead host would block a revocation. Gossip between nodes: a new message that release 4 lacks |
 | Where is a retired authority trusted? | At the addresses that missed its end | By host ID: a lost host could claim another's |
 | The owner's API token? | A grant that derives from the authority's key | Merging after a 401: a stream's request cannot be repeated. A new field: nodes of release 4 would ignore it |
 | Nodes that keep an earlier credential's path? | The revocation waits for a rolling restart | Following the agent's path: running nodes of release 4 cannot, so the guard is needed anyway |

@@ -44,6 +44,7 @@ var (
 		"POST /v2/calls/read-credential":   onlyOwner,
 		"POST /v2/calls/update-credential": onlyOwner,
 		"POST /v2/calls/share-policy":      "host",
+		"POST /v2/calls/offer-policy":      "host",
 		"POST /v2/calls/fetch-policy":      operators,
 		"GET /v2/files/{kind}/{hash}":      everybody,
 		"PUT /v2/files/{kind}/{hash}":      operators,

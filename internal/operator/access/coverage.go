@@ -57,6 +57,10 @@ func predictCoverage(statuses []inventory.NodeStatus, addresses []string) covera
 			predicted.servingCount++
 		}
 	}
+	if predicted.runningCount == 0 { // No later command brings the lagging nodes back, so judge the network after its start.
+		predicted.servingCount = predicted.nodeCount - len(predicted.lagging)
+		predicted.runningCount = predicted.nodeCount
+	}
 	return predicted
 }
 

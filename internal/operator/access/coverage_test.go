@@ -36,3 +36,12 @@ func TestRotationAdvancesOnlyIfTheNetworkCanDoWithoutTheLaggingNodes(t *testing.
 		assert.Equal(t, isExpected, err == nil, "%q: %v", letters, err)
 	}
 }
+
+func TestRevocationOnAStoppedNetworkCutsOffAtMostAFifth(t *testing.T) {
+	var statuses []inventory.NodeStatus
+	for _, address := range []string{"a", "b", "c", "d", "e"} {
+		statuses = append(statuses, inventory.NodeStatus{Node: inventory.Node{Host: address}})
+	}
+	assert.NoError(t, predictCoverage(statuses, []string{"a"}).checkCutoff())
+	assert.ErrorContains(t, predictCoverage(statuses, []string{"a", "b"}).checkCutoff(), "3 of 5")
+}

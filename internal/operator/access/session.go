@@ -35,6 +35,8 @@ const (
 	// confirmationTimeout bounds the wait for the nodes to report a policy. Each reads its files every second.
 	confirmationTimeout  = 8 * time.Second
 	confirmationInterval = 250 * time.Millisecond
+	// offeringHostCount hosts offer a change to those that have missed it.
+	offeringHostCount = 8
 )
 
 var errNotOwner = errors.New("only the directory of 'snownet init', or one that has attached its operator.json, has the certificate authority")
@@ -148,13 +150,19 @@ func (s *session) store(next *credential.Credential) error {
 
 // updateHosts sends the owner's policy to the hosts that answer.
 func (s *session) updateHosts(ctx context.Context) error {
-	states, failures := s.callAgents(ctx, slices.Sorted(maps.Keys(s.states)), observe.ActionTimeout, func(ctx context.Context, address string, target *agent.Client) (credential.HostState, error) {
+	addresses := slices.Sorted(maps.Keys(s.states))
+	missed := collections.Filter(slices.Sorted(maps.Keys(s.failures)), func(address string) bool {
+		return !errors.Is(s.failures[address], credential.ErrRevoked) && !isOtherCredential(s.failures[address])
+	})
+	states, failures := s.callAgents(ctx, addresses, observe.ActionTimeout, func(ctx context.Context, address string, target *agent.Client) (credential.HostState, error) {
 		state := s.states[address]
 		update, isNeeded := s.owner.BuildUpdate(state)
 		if !isNeeded {
 			return state, nil
 		}
-		state.Policy = update.Policy
+		if state.Policy = update.Policy; slices.Index(addresses, address) < offeringHostCount {
+			update.MissedHosts = missed
+		}
 		return state, target.UpdateCredential(ctx, update)
 	})
 	s.states = states

@@ -120,6 +120,28 @@ func DescribeCurrentHosts(ctx context.Context, group observe.HostGroup) (map[str
 	return descriptions, failures
 }
 
+// UpdateEarlierAgents is Prepare, if descriptions has an agent of release 4. Those fetch no policy.
+func UpdateEarlierAgents(ctx context.Context, network *apply.Executor, descriptions map[string]host.Description) error {
+	if len(sortByPolicy(descriptions)) == len(descriptions) {
+		return nil
+	}
+	return Prepare(ctx, network, nil)
+}
+
+// CheckNewNodes fails if one of the named nodes would start without the TLS with which all of running serve.
+func CheckNewNodes(network *apply.Executor, names []string, running []inventory.NodeStatus) error {
+	current, err := network.ReadState()
+	if err != nil || len(collections.Filter(running, inventory.NodeStatus.UsesAPITLS)) < len(running) {
+		return err
+	}
+	for _, entry := range current.FindEntries(names) {
+		if !entry.UsesAPITLS() {
+			return fmt.Errorf("%s was not started, because the credential on host %s lacks TLS: run the owner's 'snownet up'", entry.Name, entry.Host)
+		}
+	}
+	return nil
+}
+
 // sortByPolicy returns the hosts that describe their policy, the newest first.
 func sortByPolicy(descriptions map[string]host.Description) []string {
 	addresses := collections.Filter(slices.Sorted(maps.Keys(descriptions)), func(address string) bool { return descriptions[address].Policy != nil })
@@ -169,11 +191,15 @@ func SwitchAPITLS(ctx context.Context, network *apply.Executor, newAddresses []s
 	} else if own.IsOwner() && len(descriptions) > 0 { // Agents of release 4 tell it only to a session.
 		isSet = false
 	}
-	if isSet {
+	// The nodes of a network with new credentials from Init start without TLS only after a switch.
+	needsSwitch := func(owner *credential.Credential) bool {
+		return owner.GetVersion() == 1 && slices.ContainsFunc(current.ListNodes(), inventory.Node.UsesAPITLS)
+	}
+	if isSet && (!own.IsOwner() || !needsSwitch(own)) {
 		return nil
 	}
 	err = runSession(ctx, network, newAddresses, false, func(s *session) error {
-		if err := s.checkHasRoles(); err != nil || s.owner.UsesAPITLS() == *usesTLS {
+		if err := s.checkHasRoles(); err != nil || s.owner.UsesAPITLS() == *usesTLS && !needsSwitch(s.owner) {
 			return err
 		} else if err := cmp.Or(s.checkNotLockedOut(), s.checkNetworkIsStopped(ctx, descriptions, *usesTLS)); err != nil {
 			return err

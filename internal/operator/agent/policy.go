@@ -52,6 +52,57 @@ func (s *Server) updateCredential(_ context.Context, update credential.Update) (
 	return struct{}{}, err
 }
 
+func (s *Server) applyOwnersUpdate(ctx context.Context, update credential.Update) (struct{}, error) {
+	if _, err := s.updateCredential(ctx, update); err != nil {
+		return struct{}{}, err
+	}
+	if err := s.local.WriteMissedHosts(update.MissedHosts); err != nil {
+		s.logger.Warn("record the hosts that have missed the change", "error", err)
+	}
+	return struct{}{}, nil
+}
+
+// acceptPolicy applies a policy that comes from another host.
+func (s *Server) acceptPolicy(ctx context.Context, policy credential.SignedPolicy) (struct{}, error) {
+	if s.getCredential().GetHolder().HasRole(credential.Owner) {
+		return struct{}{}, errors.New("the host has the credential of an earlier release, which cannot verify a policy")
+	}
+	return s.updateCredential(ctx, credential.Update{Policy: policy})
+}
+
+// offerPolicy sends the policy to the hosts that have missed the owner's last update, since those may know no other
+// host. servedCredentials maps an address to the last credential whose policy it has got.
+func (s *Server) offerPolicy(ctx context.Context, own *credential.Credential, servedCredentials *sync.Map) {
+	httpClient := NewHTTPClient(s.local.Environment.Transport, s.local.Credential, fetchTimeout)
+	defer httpClient.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, address := range s.local.ReadMissedHosts() {
+		if served, _ := servedCredentials.Load(address); served != own {
+			workers.Go(func() {
+				_, err := postJSON[struct{}](ctx, NewClient(httpClient, address, chain.Hash{}), "calls/"+callOfferPolicy, own.GetPolicy())
+				if err == nil || errors.Is(err, credential.ErrOutdated) {
+					servedCredentials.Store(address, own)
+				}
+			})
+		}
+	}
+}
+
+// discardEarlierCertificate keeps the root directory from holding the key of a credential that the host no longer uses.
+func (s *Server) discardEarlierCertificate() {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	own := s.getCredential()
+	if stored, err := s.local.ReadCredentialUpdate(); err == nil && stored.IsSameLineage(own) && stored.GetHolder() != own.GetHolder() {
+		if err := s.local.WriteCredentialUpdate(own); err != nil {
+			s.logger.Warn("replace the earlier certificate", "error", err)
+		}
+	}
+}
+
 // sharePolicy returns the policy if it is newer than the caller's. The secrets of an unfinished rotation come only
 // from the owner, since the caller may hold the credential that the rotation ends.
 func (s *Server) sharePolicy(_ context.Context, caller credential.Summary) (*credential.SignedPolicy, error) {
@@ -72,9 +123,8 @@ func (s *Server) fetchPolicy(ctx context.Context, addresses []string) (credentia
 	for index, address := range addresses {
 		workers.Go(func() {
 			policy, err := postJSON[*credential.SignedPolicy](ctx, NewClient(httpClient, address, chain.Hash{}), "calls/"+callSharePolicy, previous)
-			// Each holder of a legacy credential could forge a policy, so only a caller with the owner's role replaces that.
-			if err == nil && policy != nil && !s.getCredential().GetHolder().HasRole(credential.Owner) {
-				_, err = s.updateCredential(ctx, credential.Update{Policy: *policy})
+			if err == nil && policy != nil {
+				_, err = s.acceptPolicy(ctx, *policy)
 			}
 			if err != nil {
 				errs[index] = fmt.Errorf("get the policy from %s: %w", address, err)
@@ -102,8 +152,13 @@ func (s *Server) fetchPolicyFromRegistry(ctx context.Context, peerCount int, tim
 }
 
 func (s *Server) followPolicy(ctx context.Context) {
-	for clock.Sleep(ctx, fetchInterval) {
+	var servedCredentials sync.Map
+	for s.discardEarlierCertificate(); clock.Sleep(ctx, fetchInterval); {
+		s.discardEarlierCertificate()
 		s.fetchPolicyFromRegistry(ctx, 1, fetchTimeout)
+		if own := s.getCredential(); !own.IsRotating() {
+			s.offerPolicy(ctx, own, &servedCredentials)
+		}
 	}
 }
 

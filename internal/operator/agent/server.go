@@ -79,6 +79,7 @@ const (
 	callUpdateCredential = "update-credential"
 	callSharePolicy      = "share-policy"
 	callFetchPolicy      = "fetch-policy"
+	callOfferPolicy      = "offer-policy"
 )
 
 type copyRequest struct {
@@ -186,8 +187,9 @@ func (s *Server) listRoutes() routeTable {
 		return struct{}{}, s.uninstall(ctx, request)
 	})
 	handleCall(routes, callReadCredential, owners, s.readCredential)
-	handleCall(routes, callUpdateCredential, owners, s.updateCredential)
+	handleCall(routes, callUpdateCredential, owners, s.applyOwnersUpdate)
 	handleCall(routes, callSharePolicy, hosts, s.sharePolicy)
+	handleCall(routes, callOfferPolicy, hosts, s.acceptPolicy)
 	handleCall(routes, callFetchPolicy, operators, s.fetchPolicy)
 	for _, task := range s.Tasks {
 		roles := operators

@@ -36,7 +36,7 @@ func loadContents(ctx context.Context, bucket *objectstore.Bucket, key string) (
 	if c.genesis, err = chain.DecodeGenesis(encodedGenesis); err != nil {
 		return nil, nil, err
 	}
-	origin := &spec.Origin{Backup: key, Genesis: c.genesis, Accounts: accounts, ClientAccounts: c.ClientAccounts, UsesAPITLS: c.UsesAPITLS}
+	origin := &spec.Origin{Backup: key, Genesis: c.genesis, Accounts: accounts, ClientAccounts: c.ClientAccounts}
 	copy(origin.AccountSeed[:], seed)
 	if err := origin.Validate(); err != nil {
 		return nil, nil, err

@@ -48,8 +48,8 @@ type manifest struct {
 	// Files is indexed by a path within the network's directory.
 	Files          map[string]string `json:"files,omitempty"`
 	ClientAccounts accountset.Set    `json:"client_accounts,omitempty"`
-	// UsesAPITLS is false in every backup of release 4.
-	UsesAPITLS bool `json:"api_tls,omitempty"`
+	// UsesAPITLS is nil in a backup of release 4.
+	UsesAPITLS *bool `json:"api_tls,omitempty"`
 }
 
 // segment describes an object with consecutive blocks.

@@ -81,8 +81,11 @@ func Restore(ctx context.Context, network *apply.Executor, bucket *objectstore.B
 	if err != nil {
 		return nil, err
 	}
-	if options.Up.Origin = origin; origin.UsesAPITLS {
-		options.Up.UsesAPITLS = cmp.Or(options.Up.UsesAPITLS, new(true))
+	options.Up.Origin = origin
+	if c.UsesAPITLS != nil && *c.UsesAPITLS {
+		options.Up.UsesAPITLS = cmp.Or(options.Up.UsesAPITLS, c.UsesAPITLS)
+	} else if c.UsesAPITLS == nil && options.Up.UsesAPITLS == nil {
+		network.ReportProgress("the backup is from an earlier release, and does not record whether the API required TLS: with new credentials it does only after --api-tls")
 	}
 	if err := cluster.CreateCancelably(ctx, network, options.Up, registerCommand); err != nil {
 		return nil, err

@@ -308,7 +308,7 @@ func (s *saver) saveNetworkFiles(ctx context.Context, fileNames []string) error 
 	if err := errors.Join(seedErr, nodesErr, err); err != nil {
 		return err
 	}
-	s.UsesAPITLS = slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.IsPresent() && node.UsesAPITLS() })
+	s.UsesAPITLS = new(slices.ContainsFunc(nodes, func(node inventory.Node) bool { return node.IsPresent() && node.UsesAPITLS() }))
 	err = s.network.Local.UseAccounts(ctx, s.genesis, func(accounts chain.Accounts) (err error) {
 		if err = (&spec.Origin{Genesis: s.genesis, Accounts: accounts, AccountSeed: seed}).Validate(); err == nil {
 			s.Accounts, err = s.bucket.Write(ctx, "network/accounts-", accounts)

@@ -91,6 +91,9 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 			return nil, err
 		}
 	}
+	if err := access.UpdateEarlierAgents(ctx, network, descriptions); err != nil {
+		return nil, err
+	}
 	locations := listLocations(current, descriptions, failures, options.Release)
 	names, err := allocateNodes(ctx, network, options, current.Settings, statuses, locations, descriptions, failures)
 	if err != nil {
@@ -99,6 +102,8 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 	network.ReportHostFailures(failures)
 	network.ReportProgress("adding %s", inventory.FormatNames(names))
 	if err := createReservedNodes(ctx, network, names, locations, inputs, contacts); err != nil {
+		return names, err
+	} else if err := access.CheckNewNodes(network, names, contacts); err != nil {
 		return names, err
 	}
 	addresses := collections.Map(contacts, func(status inventory.NodeStatus) string { return status.PeerAddress })

@@ -93,6 +93,9 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 		description, err := target.Describe(ctx)
 		if err == nil && description.GenesisHash != genesis.Hash {
 			err = target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encodedSettings})
+			if err == nil && description.KeepsRegistry && len(current.Registry.Hosts) > 0 { // Its agent fetches the policy from those hosts.
+				_, err = host.MergeRegistryTask.Call(ctx, target, current.Registry)
+			}
 		}
 		return description.HasAccounts, err
 	})

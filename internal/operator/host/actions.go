@@ -173,7 +173,7 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if genesisHash, err := l.GetGenesisHash(); err == nil && !genesisHash.IsZero() && genesisHash != config.GenesisHash {
 		return fmt.Errorf("%s belongs to another network (genesis %.16s): move it away, and 'snownet up' creates the node again", current.directory, config.GenesisHash)
 	}
-	if err := cmp.Or(l.checkReleaseIsSupported(current.Release), l.bindBinary(current)); err != nil {
+	if err := cmp.Or(l.checkTLSIsKept(current), l.checkReleaseIsSupported(current.Release), l.bindBinary(current)); err != nil {
 		return err
 	}
 	if err := l.migrateRecord(ctx, current, current.Release); err != nil {

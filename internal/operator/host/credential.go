@@ -1,10 +1,55 @@
 package host
 
 import (
+	"errors"
+	"slices"
+
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/statefile"
 )
+
+// missedHostsFileName is in the root directory, and has the last credential.Update.MissedHosts.
+const missedHostsFileName = "missed-hosts.json"
+
+var errTLSIsDropped = errors.New("the node has run with TLS, and the host's new credential lacks it: run the owner's 'snownet down' and 'snownet up'")
+
+// checkTLSIsKept fails if a policy from 'snownet init' would open the API of a node that has required TLS.
+func (l *Local) checkTLSIsKept(current *record) error {
+	if own, err := l.Credential.Read(); err == nil && own.GetVersion() == 1 && !own.UsesAPITLS() && (inventory.Node{APIURL: current.APIURL}).UsesAPITLS() {
+		return errTLSIsDropped
+	}
+	return nil
+}
+
+// ReadCredentialUpdate reads Options.CredentialUpdateFile.
+func (l *Local) ReadCredentialUpdate() (*credential.Credential, error) {
+	return credential.Read(l.options.CredentialUpdateFile)
+}
+
+// WriteMissedHosts replaces the result of ReadMissedHosts.
+func (l *Local) WriteMissedHosts(addresses []string) error {
+	if len(addresses) == 0 {
+		return statefile.RemoveTree(l.Environment.Files, l.getPath(missedHostsFileName))
+	}
+	return statefile.WriteJSON(l.Environment.Files, l.getPath(missedHostsFileName), addresses)
+}
+
+// ReadMissedHosts returns the agents that have missed the owner's last update, without those that have since been removed.
+func (l *Local) ReadMissedHosts() []string {
+	addresses, err := statefile.ReadJSON[[]string](l.getPath(missedHostsFileName))
+	if err != nil { // Other hosts have the list too.
+		return nil
+	}
+	listed := l.ListOtherHosts()
+	for _, entry := range l.readRegistry().Hosts {
+		if entry.IsRemoved && !slices.Contains(listed, entry.Address) {
+			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == entry.Address })
+		}
+	}
+	return addresses
+}
 
 // summarizePolicy returns nil if the host has no usable credential.
 func (l *Local) summarizePolicy() *credential.Summary {

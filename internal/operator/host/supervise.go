@@ -58,7 +58,7 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 		_, reason := current.explainExit()
 		logger.Warn("starting a node that should run", "node", name, "reason", reason)
 		err := l.startNode(ctx, current, ActionRequest{})
-		if errors.Is(err, ErrObsoleteRelease) || errors.Is(err, errReplacedBinary) { // Only an operator can resolve it, so the status must show it.
+		if errors.Is(err, ErrObsoleteRelease) || errors.Is(err, errReplacedBinary) || errors.Is(err, errTLSIsDropped) { // Only an operator can resolve it, so the status must show it.
 			current.StartFailure = err.Error()
 			return errors.Join(err, current.write())
 		}

@@ -52,6 +52,33 @@ func (r Registry) Merge(other Registry) Registry {
 	return Registry{hosts, interval.Merge(r.Drained, other.Drained), interval.Merge(r.Deleted, other.Deleted)}
 }
 
+// RegistryWitnessCount hosts must have a host's entry, so that no single one decides which hosts an operator controls.
+const RegistryWitnessCount = 2
+
+// MergeCopies returns the union of some hosts' copies, without the entries of hosts that fewer than RegistryWitnessCount have.
+// If fewer copies than that list any host, they count.
+func MergeCopies(copies []Registry) (merged Registry) {
+	type hostEntry struct {
+		hostID string
+		Registration
+	}
+	counts, witnessCount := map[hostEntry]int{}, 0
+	for _, stored := range copies {
+		witnessCount += min(1, len(stored.Hosts))
+		for hostID, entry := range stored.Hosts {
+			counts[hostEntry{hostID, entry}]++
+		}
+	}
+	for _, stored := range copies {
+		stored.Hosts = maps.Clone(stored.Hosts)
+		maps.DeleteFunc(stored.Hosts, func(hostID string, entry Registration) bool {
+			return counts[hostEntry{hostID, entry}] < min(RegistryWitnessCount, witnessCount)
+		})
+		merged = merged.Merge(stored)
+	}
+	return merged
+}
+
 // Encode returns the same JSON for equal registries.
 func (r Registry) Encode() []byte {
 	encoded, _ := json.Marshal(r) // No field can fail to encode.

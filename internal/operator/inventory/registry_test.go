@@ -71,3 +71,14 @@ func TestHostThatWasSilentDuringAnAttachFollowsItsRemoval(t *testing.T) {
 	attached := registry.UpdateHosts([]HostRecord{records[0], {Address: "b:1"}})
 	require.Equal(t, records[:1], registry.RegisterHosts(records, records[:1]).UpdateHosts(attached))
 }
+
+func TestOneHostsCopyChangesNoHost(t *testing.T) {
+	records := []HostRecord{newHostRecord(0), newHostRecord(1), newHostRecord(2)}
+	registry := Registry{}.RegisterHosts(nil, records)
+	changedRecords := []HostRecord{records[2], newHostRecord(3)}
+	changed := registry.RegisterHosts(records, changedRecords)
+	require.Equal(t, records, MergeCopies([]Registry{registry, registry, changed}).UpdateHosts(records))
+	for _, copies := range [][]Registry{{registry, changed, changed}, {changed, {}}} {
+		require.Len(t, MergeCopies(copies).UpdateHosts(records), len(changedRecords))
+	}
+}

@@ -90,8 +90,8 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 	return hasChanged && err == nil
 }
 
-// readRegistries returns the union of the registries that differ from that of current. It asks one host for each digest.
-func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (merged inventory.Registry) {
+// readRegistries returns the inventory.MergeCopies of the hosts' registries. It asks one host for each digest.
+func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) inventory.Registry {
 	ownDigest, known, group := host.ComputeRegistryDigest(current.Registry.Encode()), map[string]inventory.Registry{}, o.NewHostGroup(current, nil)
 	var cached map[string]inventory.Registry
 	if stored := o.registriesByDigest.Load(); stored != nil {
@@ -117,12 +117,20 @@ func (o *Observer) readRegistries(ctx context.Context, current *spec.State, repo
 			failures[address] = err
 		}
 	}
-	for _, registry := range registries {
-		known[host.ComputeRegistryDigest(registry.Encode())] = registry
+	countsByDigest := map[string]int{}
+	for _, address := range addresses {
+		digest := getRegistryDigest(reports[address])
+		if registry, isRead := registries[address]; isRead {
+			digest = host.ComputeRegistryDigest(registry.Encode())
+			known[digest] = registry
+		}
+		countsByDigest[digest]++
 	}
-	for _, registry := range known {
-		merged = merged.Merge(registry)
+	known[ownDigest] = current.Registry
+	var copies []inventory.Registry
+	for digest, registry := range known {
+		copies = append(copies, slices.Repeat([]inventory.Registry{registry}, min(countsByDigest[digest], inventory.RegistryWitnessCount))...)
 	}
 	o.registriesByDigest.Store(&known)
-	return merged
+	return inventory.MergeCopies(copies)
 }

@@ -31,7 +31,6 @@ type Origin struct {
 	Accounts       chain.Accounts
 	AccountSeed    keys.Seed
 	ClientAccounts accountset.Set
-	UsesAPITLS     bool
 	// UsedNames are names of earlier nodes. The new ones get higher indexes.
 	UsedNames []string
 	// Epoch is the number of the epoch that the network begins.

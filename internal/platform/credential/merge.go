@@ -36,11 +36,8 @@ func (c *Credential) MergePolicies(states []HostState, abandonsRotation bool) (*
 		// A retired authority may have leaked, so its policies can only restrict access. The exception is a rotation
 		// that began without hosts and has reached none, which starts from their policy as any other would have.
 		isInForce := len(current) == 0 && !isPublished && other.signer.OutdatedHosts == nil
-		for _, grant := range other.Grants {
-			if grant.IsRevoked || isInForce && grant.HasRole(Client, Host) {
-				needsVersion = merged.mergeGrants(grant) || needsVersion
-			}
-		}
+		isIgnored := func(grant Grant) bool { return !grant.IsRevoked && (!isInForce || !grant.HasRole(Client, Host)) }
+		needsVersion = merged.mergeGrants(slices.DeleteFunc(other.Grants, isIgnored)...) || needsVersion
 		// Another directory has replaced the secrets under that authority, and its hosts take only a later generation.
 		if number, ownNumber := other.getActive().Number, merged.getActive().Number; number >= ownNumber {
 			merged.Generations, needsVersion = slices.Clone(merged.Generations), true

@@ -71,6 +71,18 @@ func TestRotationWithoutHostsSupersedesTheirLaterSecrets(t *testing.T) {
 	require.True(t, requireValue(sendUpdate(merged, host)).HasSameAuthority(merged))
 }
 
+func TestTwoGrantsOfOneNameAreValidAndRevokedTogether(t *testing.T) {
+	owner := NewOwner()
+	published, first := issue(owner, "shop", Client)
+	offline, second := issue(owner, "shop", Client)
+	host := published.IssueHost(SharedHostName)
+	merged := requireValue(mergeHosts(addVersions(offline), host))
+	host = requireValue(sendUpdate(merged, host))
+	require.True(t, host.AcceptsToken(first.Token) && host.AcceptsToken(second.Token))
+	host = requireValue(sendUpdate(requireValue(merged.Revoke("shop")), host))
+	require.False(t, host.AcceptsToken(first.Token) || host.AcceptsToken(second.Token))
+}
+
 func TestMergeResumesTheRotationThatItDisplaces(t *testing.T) {
 	first := NewOwner()
 	merged := requireValue(mergeHosts(first.BeginRotation(), addVersions(first).IssueHost(SharedHostName))).RetainAuthorities(nil)

@@ -184,7 +184,9 @@ func (c *Credential) Revoke(name string) (*Credential, error) {
 		return c, nil
 	}
 	return c.change(c.contents.Authorities, func(next *policy) {
-		next.mergeGrants(Grant{Holder: next.Grants[index].Holder, IsRevoked: true})
+		revoked := next.Grants[index]
+		revoked.IsRevoked = true
+		next.mergeGrants(revoked)
 	}), nil
 }
 

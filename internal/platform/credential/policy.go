@@ -142,21 +142,27 @@ func (p policy) listRevocations() []Grant {
 	return slices.DeleteFunc(slices.Clone(p.Grants), func(grant Grant) bool { return !grant.IsRevoked })
 }
 
-// mergeGrants adds the grants and revocations that p lacks, and reports whether there were any. A host whose
-// revocation is new to p may have received any of its generations.
+// mergeGrants adds the grants and revocations that p lacks, and reports whether there were any. If two directories
+// have issued one name, both grants count, and one revocation ends both. A host whose revocation is new to p may have
+// received any of its generations.
 func (p *policy) mergeGrants(grants ...Grant) (isChanged bool) {
 	p.Grants, p.Generations = slices.Clone(p.Grants), slices.Clone(p.Generations)
 	for _, grant := range grants {
-		if index := p.findGrant(grant.Name); index < 0 {
-			p.Grants = append(p.Grants, grant)
-		} else if grant.IsRevoked && !p.Grants[index].IsRevoked {
-			p.Grants[index].IsRevoked = true
-		} else {
-			continue
+		if !slices.ContainsFunc(p.Grants, func(held Grant) bool {
+			return held.Holder == grant.Holder && bytes.Equal(held.TokenHash, grant.TokenHash)
+		}) {
+			p.Grants, isChanged = append(p.Grants, Grant{Holder: grant.Holder, TokenHash: grant.TokenHash}), true
 		}
-		if isChanged = true; grant.IsRevoked && grant.Role == Host {
+	}
+	isRevoked := map[string]bool{}
+	for _, grant := range slices.Concat(p.Grants, grants) {
+		isRevoked[grant.Name] = isRevoked[grant.Name] || grant.IsRevoked
+	}
+	for index, grant := range p.Grants {
+		if isRevoked[grant.Name] && !grant.IsRevoked {
+			p.Grants[index].IsRevoked, isChanged = true, true
 			for index := range p.Generations {
-				p.Generations[index].IsExposed = true
+				p.Generations[index].IsExposed = p.Generations[index].IsExposed || grant.Role == Host
 			}
 		}
 	}
@@ -216,6 +222,8 @@ type Update struct {
 	Policy SignedPolicy `json:"policy"`
 	// Identity is absent if the host's certificate is from the active authority.
 	Identity KeyPair `json:"identity,omitzero"`
+	// MissedHosts are the addresses of agents that the owner has not reached. The receiver offers them its policy.
+	MissedHosts []string `json:"missed_hosts,omitempty"`
 }
 
 // ApplyUpdate returns the host credential that follows c. It refuses an update that c's authority has not

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/credential"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/system/machine"
@@ -83,6 +87,30 @@ func TestHostThatMissedChangesFetchesThemBeforeItsNodeServes(t *testing.T) {
 	})
 }
 
+func TestSpareHostThatKnowsNoOtherIsOfferedARevocation(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		host, name := a.spareHosts[a.listSpareNames()[0]], a.issueClient(a.owners[0])
+		turnOn := a.turnOff(host)
+		a.requireRefusal(a.owners[0], host.getAgentAddress(), "credential", "revoke", name)
+		turnOn()
+		a.sleep(policySpreadTimeout)
+		if a.readHostCredential(host).AcceptsToken(a.validClients[name]) {
+			a.fail("ACS2", "%s still accepts the token of the revoked %s", host.Name, name)
+		}
+	})
+}
+
+func TestHostKeepsNoCertificateThatItHasReplaced(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		host, name := a.listHosts(false)[0], a.drawName()
+		a.installCredential(host, a.issueCredential(a.owners[0], "host", name))
+		a.sleep(policySpreadTimeout)
+		if stored, err := credential.Read(filepath.Join(host.directory, "credential-update.pem")); err != nil || stored.GetHolder().Name != name {
+			a.fail("ACS2", "the update has %v and error %v, expected the holder %s", stored, err, name)
+		}
+	})
+}
+
 func TestIssuedOperatorAddsNodesOnlyToCurrentHosts(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		a.switchTLS(false)
@@ -103,18 +131,41 @@ func TestIssuedOperatorAddsNodesOnlyToCurrentHosts(t *testing.T) {
 	})
 }
 
+// restoreOnOneMachine replaces the network by its backup, after editManifest, and reports whether the API then requires TLS.
+func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string) bool {
+	location := filepath.Join(a.local.Root, "backup")
+	a.requireCommand(a.owners[0], "backup", location)
+	a.requireCommand(a.owners[0], "down", "--delete")
+	paths, err := filepath.Glob(filepath.Join(location, "manifests", "*"))
+	a.requireSuccess(err)
+	for _, path := range paths {
+		encoded, err := os.ReadFile(path)
+		edited := []byte(editManifest(string(encoded)))
+		editedPath := strings.Replace(path, chain.ComputeHash(encoded).String(), chain.ComputeHash(edited).String(), 1)
+		a.requireSuccess(errors.Join(err, os.Remove(path), os.WriteFile(editedPath, edited, 0o600)))
+	}
+	a.requireCommand(a.local, "restore", location, "--nodes=1")
+	return slices.ContainsFunc(a.listRunningNodes(), func(running *nodeProcess) bool {
+		return a.getBalanceStatus(running, "https", "") == http.StatusUnauthorized
+	})
+}
+
 func TestRestoreOnOneMachineKeepsTLS(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		location := filepath.Join(a.local.Root, "backup")
-		a.requireCommand(a.owners[0], "backup", location)
-		a.requireCommand(a.owners[0], "down", "--delete")
-		a.requireCommand(a.local, "restore", location, "--nodes=1")
-		if !slices.ContainsFunc(a.listRunningNodes(), func(running *nodeProcess) bool {
-			return a.getBalanceStatus(running, "https", "") == http.StatusUnauthorized
-		}) {
+		if !a.restoreOnOneMachine(strings.Clone) {
 			a.fail("ACS4", "no node asks for a token over HTTPS")
 		}
 	})
+}
+
+func TestRestoreOfABackupOfRelease4KeepsTLS(t *testing.T) {
+	var violation error
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		if !a.restoreOnOneMachine(strings.NewReplacer(`,"api_tls":true`, "").Replace) {
+			violation = errors.New("no node asks for a token over HTTPS")
+		}
+	})
+	knownissue.ExpectFailure(t, "release-4-backup-lacks-tls", violation)
 }
 
 func TestNewCredentialsAfterALostOperatorFileKeepTLS(t *testing.T) {
@@ -126,9 +177,10 @@ func TestNewCredentialsAfterALostOperatorFileKeepTLS(t *testing.T) {
 		a.requireCommand(successor, "init")
 		for _, host := range a.listHosts(false) {
 			a.installCredential(host, filepath.Join(successor.directory, "credential.pem"))
-			findAgent(host).Signal(killSignal)
+			host.CutPower()
 		}
-		a.sleep(5 * time.Second)
+		a.sleep(policySpreadTimeout)
+		a.checkRefusals()
 		a.requireCommand(successor, "attach", a.writeHostsFile(successor))
 		a.requireCommand(successor, "down")
 		a.requireCommand(successor, "up")
