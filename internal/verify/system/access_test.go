@@ -347,6 +347,8 @@ func (a *accessWorld) runAccessStep() {
 		a.runDisturbed(drawElement(a.random, owner, a.operator), func() {}, "up")
 	case 6:
 		usesTLS := !a.usesTLS
+		a.isSwitchingTLS.Store(true)
+		defer a.isSwitchingTLS.Store(false)
 		a.removeRevokedHosts(owner)
 		a.requireCommand(drawElement(a.random, owner, a.operator), "down")
 		a.runDisturbed(owner, func() { a.usesTLS = usesTLS }, "up", fmt.Sprint("--api-tls=", usesTLS))

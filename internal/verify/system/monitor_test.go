@@ -75,7 +75,7 @@ func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool
 
 // checkExitIsJustified fails if a node has exited with err in an episode without a fault of a disk, or for lack of space after it has loaded its state.
 func (w *world) checkExitIsJustified(config nodeconfig.Config, hasStarted bool, err error) {
-	if errors.Is(err, node.ErrAPISchemeChanged) { // TestAccessSeeds checks the scheme.
+	if errors.Is(err, node.ErrAPISchemeChanged) && w.isSwitchingTLS.Load() {
 		return
 	}
 	w.runLocked(func() {

@@ -109,6 +109,8 @@ type world struct {
 	faultyRolloutCount atomic.Int32
 	// abandonedHead is the last block of a drained node that a restore of the whole network has missed.
 	abandonedHead string
+	// isSwitchingTLS justifies the exit of a node that has started before its host got the switch.
+	isSwitchingTLS atomic.Bool
 	// hasRivalBranch is set once a disk may hold dropped blocks. A drained node keeps them beyond the episode.
 	hasRivalBranch atomic.Bool
 	workers        sync.WaitGroup
