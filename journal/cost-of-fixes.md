@@ -26,3 +26,19 @@ These ran once each at their full size, on a41387e, on five to eight cores of a 
 | `soak.py` | **Fails P3**: transfers that were sent after the heal took up to 90 s, behind a backlog of 1.5 million, and others 3.4 s six minutes later. Memory and pools stayed within their caps. |
 
 The first late transfers of `churn.py` and the last of `soak.py` fall within the same ten seconds, which suggests a stall of the machine. [Later runs](fault-runs.md#after-the-last-round-of-fixes) with idle cores passed.
+
+## The fixes since release 4
+
+`fda7aa73` and `cc79ebca` ran alternately with their default settings, three times each, on an otherwise idle AMD EPYC with 32 cores and no IFMA. Each run started 12 validators in three
+emulated sites with 100,000 accounts, and replayed 5,000 and then 20,000 transfers/s for 8 s each. The runs were not audited, and none left a transfer pending.
+
+| | Release 4 (`budgeted`) | After the fixes (`all`) |
+| --- | --- | --- |
+| p50 at 5,000/s, in ms | 107, 110, 105 | 109, 94, 90 |
+| p99 at 5,000/s | 157, 159, 154 | 158, 159, 138 |
+| p50 at 20,000/s | 119, 116, 116 | 106, 104, 106 |
+| p99 at 20,000/s | 181, 176, 176 | 159, 157, 157 |
+| The validators' CPU seconds | 36.0, 33.5, 32.9 | 40.2, 35.9, 39.2 |
+
+So the median run takes 17% more CPU time. With cores to spare, latency above the budget falls, probably because no batch waits for verdicts. This does not measure the peak rate on shared cores,
+the commands, or any single fix.

@@ -12,3 +12,4 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 2 | Replays, SDKs and read budgets | Four, of which the worst [paid a later owner](bugs/bug-release-4-peer-disables-receiver-check.md) | 4,800 rows across restores and recoveries, 4,080 payouts across an upgrade, and five floods of reads |
 | 2 | Commands for the whole network | Six, of which five gave two chains after `down --delete` and `restore` | A rollback and a recovery under load, 12 canceled restores, and two operators' random commands |
 | 2 | Access | Eight, in revocations and TLS | 145 random steps of two owners. P3 across four rotations and four revocations at 1,000 transfers/s |
+| 2 | A node's disk | Four: a drain with unread last copies, [a late restart](bugs/bug-slow-witness.md), a node that refused every snapshot, and a crash on a damaged index | 40 disk faults beside release 4, 102 flipped bits, and three tiered restores |
