@@ -22,7 +22,7 @@ was given up, or the command names it and fails. An irreversible step checks fir
 - `host remove` publishes before its own directory forgets the host, so that it can be repeated. `attach` drops the directory's copy: the first version kept it, which brought back the hosts from before a restore.
 - Names are claimed as a set of ranges. With a counter, two claims that the first host had ordered could refute each other on the second.
 
-**Limits.** Two `add` commands can still share a name if their first seven answering hosts are disjoint. A directory whose hosts were all removed learns nothing.
+**Limits.** Two `add` commands can still share a name if their first seven answering hosts are disjoint. A directory whose hosts were all removed learns nothing, so its `down` fails.
 Agents of release 4 keep no registry, so there the commands only name the unreached validators of the last roster, and names are not claimed.
 A directory adopts the address that another one uses for a host, which may not work from its own machine.
 

@@ -9,7 +9,7 @@ Found by the [system test](../system-test.md), mostly in new seeds.
 | 41948 | The remedies never removed a damaged label | Labels had gained a checksum, with a new error text | The remedies match both texts |
 | 632 | Every node restarted at height 0 | All had diverged on a faulty release. The rollback asked for `--force`, and the remedies ran `restart --resync --force` on all nodes instead | They force the rollback first |
 | 142 | No answer for 30 s, and no connection | Every node that the Pool knew moved to a new address. The only other had joined 5 s before, and a Pool looks for nodes every 10 s | The clients then get the new addresses, as when all hosts move |
-| 42227 | `drain n4`: "there is no node" | Another operator had added n4, whose directory was then unmounted | The operator runs `status` before the fault |
+| 42227 | `drain n4`: "there is no node" | Another operator had added n4, whose directory was then unmounted | An operator who lists the node drains it |
 
 The last two are also limits of the product, which remain. Their corrections narrow a check, so each has an expected failure.
 

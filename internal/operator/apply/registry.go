@@ -30,6 +30,18 @@ func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observa
 	}))
 }
 
+// PublishHosts is PublishRegistry for a command that has no observation of all hosts.
+func (e *Executor) PublishHosts(ctx context.Context) error {
+	if current, err := e.ReadState(); err != nil || len(current.Hosts) == 0 {
+		return err
+	}
+	observed, err := e.QueryNodes(ctx, nil, observe.ProcessLimits)
+	if err != nil {
+		return err
+	}
+	return e.PublishRegistry(ctx, observed)
+}
+
 // PublishDepartures sends the registry to some hosts of active nodes, after nodes have drained or were deleted.
 func (e *Executor) PublishDepartures(ctx context.Context) error {
 	current, err := e.ReadState()
@@ -68,6 +80,10 @@ func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addres
 		return nil
 	}
 	_, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+		description, err := target.Describe(ctx)
+		if err := cmp.Or(err, current.CheckNotRestoredSince(description)); err != nil {
+			return struct{}{}, err
+		}
 		return host.MergeRegistryTask.Call(ctx, target, current.Registry)
 	})
 	if err := plan.JoinHostFailures(failures); err != nil {
@@ -80,6 +96,11 @@ func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addres
 // descriptions has the hosts that answer. Two claims exclude each other if their first registryCopyCount hosts share one.
 func (e *Executor) ClaimNames(ctx context.Context, descriptions map[string]host.Description, minIndex, count int) (int, error) {
 	current, err := e.registerHosts(ctx, func(address string) bool { return descriptions[address].ID != "" })
+	for _, description := range descriptions {
+		if err == nil {
+			err = current.CheckNotRestoredSince(description)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}

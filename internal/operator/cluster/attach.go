@@ -172,6 +172,7 @@ func collectState(ctx context.Context, network *apply.Executor, addresses []stri
 			current.Settings, otherSettings = otherSettings, current.Settings
 		}
 		current.Settings.MergeChanges(otherSettings)
+		current.Settings.RestoredEpoch = max(current.Settings.RestoredEpoch, otherSettings.RestoredEpoch)
 		record := inventory.HostRecord{ID: description.ID, Address: address, Site: description.Site, LoadOnly: description.LoadOnly}
 		for _, report := range reports[address] {
 			record.Site = cmp.Or(record.Site, report.Site)

@@ -145,6 +145,13 @@ func waitForCanceledCommands(ctx context.Context, network *apply.Executor) error
 	}
 }
 
+func setDeletionStarted(ctx context.Context, network *apply.Executor, isStarted bool) error {
+	return network.UpdateState(ctx, func(latest *spec.State) error {
+		latest.IsDeletionStarted = isStarted
+		return nil
+	})
+}
+
 // deleteNetwork deletes only the files that this package wrote. A network on hosts keeps its
 // credential, because the agents still use it. Its account keys go, so the next network gets new ones.
 func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) error {
@@ -152,6 +159,9 @@ func deleteNetwork(ctx context.Context, network *apply.Executor, force bool) err
 		current, err := network.ReadState()
 		if err != nil {
 			return err
+		}
+		if err := setDeletionStarted(ctx, network, true); err != nil { // A deletion must also work on a full disk.
+			network.ReportProgress("if this command is interrupted, repeat it with --force: %v", err)
 		}
 		_, failures := observe.CallHosts(ctx, network.GroupAllHosts(current), observe.ActionTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
 			return struct{}{}, target.Uninstall(ctx)

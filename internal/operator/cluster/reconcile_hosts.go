@@ -66,6 +66,9 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 		return err
 	}
 	answers := observe.CollectHostAnswers(ctx, network.NewHostGroup(current, collections.AppendAllUnique(network.GroupAllHosts(current).Addresses, addresses)).IgnoreHostIDs())
+	if err := checkNotRestoredSince(current, answers); err != nil {
+		return err
+	}
 	moves, err := findMoves(current, answers)
 	if err != nil && len(addresses) > 0 {
 		return err
@@ -112,6 +115,13 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 	_, stopErr := network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Stop, Names: unconnected})
 	_, err = network.CallHostsWithAction(ctx, host.ActionRequest{Action: host.Readdress, Names: moved})
 	return errors.Join(stopErr, err)
+}
+
+func checkNotRestoredSince(current *spec.State, answers map[string]observe.HostAnswer) (err error) {
+	for _, answer := range answers {
+		err = cmp.Or(err, current.CheckNotRestoredSince(answer.Description))
+	}
+	return err
 }
 
 // recordReplacedCopies records that the replaced machine holds the nodes that its successor lacks. Its

@@ -92,6 +92,11 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 			return nil, err
 		}
 	}
+	if r.Release != "" { // The earlier release may have added hosts without a registry.
+		if err := network.PublishHosts(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.announceSettings(ctx); err != nil {
 		return nil, err
 	}

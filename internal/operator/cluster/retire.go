@@ -95,6 +95,9 @@ func RemoveHosts(ctx context.Context, network *apply.Executor, references []stri
 func forgetHostAliases(ctx context.Context, network *apply.Executor, current *spec.State, addresses []string) ([]string, error) {
 	group := network.GroupAllHosts(current)
 	answers, remainingByAlias := observe.CollectHostAnswers(ctx, group), map[string]string{}
+	if err := checkNotRestoredSince(current, answers); err != nil {
+		return nil, err
+	}
 	for _, remaining := range collections.Filter(group.Addresses, func(address string) bool { return !slices.Contains(addresses, address) }) {
 		for _, alias := range collections.Filter(addresses, func(address string) bool { return answers[address].IsSameHost(answers[remaining]) }) {
 			network.ReportProgress("%s is another address of host %s, which keeps its nodes", alias, remaining)
@@ -147,7 +150,7 @@ func vacateHosts(ctx context.Context, network *apply.Executor, addresses []strin
 	}), func(entry spec.NodeEntry) string { return entry.Name })
 	if !force {
 		unknown := collections.Filter(observed.ListUnknownHosts(), func(address string) bool { return slices.Contains(addresses, address) })
-		if err = plan.CheckMissingHeights(observed, unknown); err == nil && len(names) > 0 {
+		if err = cmp.Or(plan.CheckMissingHeights(observed, unknown), checkUnlistedMembers(ctx, network, current, observed, addresses)); err == nil && len(names) > 0 {
 			err = reserveLeavers(ctx, network, names)
 		}
 		if err != nil {
@@ -167,6 +170,21 @@ func vacateHosts(ctx context.Context, network *apply.Executor, addresses []strin
 		return names, network.RecordEvent(events.Event{Action: events.Leave, Nodes: names})
 	}
 	return names, drainInStages(ctx, network, names)
+}
+
+// checkUnlistedMembers applies plan.CheckSilentHostsAreRemovable to those of addresses that are silent in observed.
+func checkUnlistedMembers(ctx context.Context, network *apply.Executor, current *spec.State, observed inventory.Inventory, addresses []string) error {
+	silent := collections.Filter(addresses, func(address string) bool { return observed.SilentHosts[address] != "" })
+	if len(silent) > 0 && observed.IsMember == nil {
+		whole, err := network.QueryWholeNetwork(ctx, observe.DecisionLimits)
+		if err != nil {
+			return err
+		}
+		observed.Nodes, observed.IsMember = whole.Nodes, whole.IsMember
+	}
+	return plan.CheckSilentHostsAreRemovable(observed, silent, slices.ContainsFunc(current.Hosts, func(record inventory.HostRecord) bool {
+		return record.IsFromRegistry && slices.Contains(silent, record.Address)
+	}))
 }
 
 // uninstallHosts deletes the network's files on those hosts of group that answer. Without force, a host

@@ -62,6 +62,11 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	if err != nil {
 		return nil, err
 	}
+	if observed.IsDeletionStarted {
+		if err := setDeletionStarted(ctx, network, false); err != nil {
+			return nil, err
+		}
+	}
 	if err := cmp.Or(network.PublishRegistry(ctx, observed), bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease)); err != nil {
 		return nil, err
 	}

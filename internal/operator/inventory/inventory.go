@@ -31,6 +31,8 @@ type Inventory struct {
 	// SilentHosts maps each host that may hold validators, and did not answer, to the cause. It may
 	// hold nodes that are not in Nodes.
 	SilentHosts map[string]string
+	// IsDeletionStarted means that this directory has begun to delete the network.
+	IsDeletionStarted bool
 }
 
 // GetHead returns the highest accepted height that a node reports, and the roster size at that node.

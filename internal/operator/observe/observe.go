@@ -194,6 +194,7 @@ func (o *Observer) QueryNodes(ctx context.Context, names []string, limits Status
 	current.Settings.AddReplacedInstances(observed.Nodes)
 	observed.UnlistedCopies = findUnlistedCopies(entries, reports)
 	observed.ArchiveCount, observed.SilentHosts = current.Settings.ArchiveCount, map[string]string{}
+	observed.IsDeletionStarted = current.IsDeletionStarted
 	for address, err := range failures {
 		observed.HasMovedHosts = observed.HasMovedHosts || errors.Is(err, agent.ErrOtherHost)
 		if !errors.Is(err, host.ErrOtherNetwork) {

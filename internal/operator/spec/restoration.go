@@ -64,13 +64,24 @@ var errChainNotInstalled = errors.New("the nodes lack their chain, because 'snow
 
 // AdoptSettings gives a new network's state what origin fixes. After a rollback, other directories still list the earlier nodes.
 func (o *Origin) AdoptSettings(target *State) {
-	target.Settings.ClientAccounts = o.ClientAccounts
+	target.Settings.ClientAccounts, target.Settings.RestoredEpoch = o.ClientAccounts, o.Epoch
 	target.DeleteNodes(o.UsedNames)
 	for _, name := range o.UsedNames {
 		if index, isLauncherName := inventory.ParseLauncherName(name); isLauncherName {
 			target.Settings.NextNodeIndex = max(target.Settings.NextNodeIndex, index+1)
 		}
 	}
+}
+
+// ErrRestoredSince means that a directory describes the network from before a rollback.
+var ErrRestoredSince = errors.New("the network was deleted and restored since this directory attached: run 'snownet attach' in a new directory")
+
+// CheckNotRestoredSince fails if the host of description holds a later restore of the network. A restore keeps the genesis hash.
+func (s *State) CheckNotRestoredSince(description host.Description) error {
+	if description.GenesisHash == s.GenesisHash && DecodeSettings(description).RestoredEpoch > s.Settings.RestoredEpoch {
+		return ErrRestoredSince
+	}
+	return nil
 }
 
 // getRestorationPath is in the genesis directory, so that the file is deleted with the network.

@@ -129,6 +129,8 @@ type Settings struct {
 	// ServingCopies has the name of each node that was created again or has several copies. It is replaced, never modified.
 	ServingCopies map[string]ServingCopy `json:"serving_copies,omitempty"`
 	RecoveryRecord
+	// RestoredEpoch is the Origin.Epoch of the restore that has created the network, or 0. MergeChanges leaves it alone.
+	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
 
 	ClientAccounts accountset.Set `json:"client_accounts,omitempty"`
 }

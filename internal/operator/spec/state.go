@@ -151,6 +151,8 @@ type State struct {
 	Announcements []AnnouncementEntry `json:"announcements,omitempty"`
 	// ReplacedHostIDs are those of the machines whose address and nodes another one has taken.
 	ReplacedHostIDs []string `json:"replaced_host_ids,omitempty"`
+	// IsDeletionStarted is set before the first host deletes the network, so that a repeated deletion expects missing records. Up clears it.
+	IsDeletionStarted bool `json:"is_deletion_started,omitempty"`
 	// Registry is this directory's copy. Every observation of the whole network applies it to Hosts and Nodes.
 	Registry inventory.Registry `json:"registry,omitzero"`
 	// Hosts is empty for a one-machine network.

@@ -219,7 +219,10 @@ func (r *run) stopNetwork() {
 		defer host.killAgent()
 	}
 	r.startAgents()
-	r.runCommand("down")
+	// A node whose files a fault has removed was stopped first, which 'down' cannot know.
+	if result := r.tryCommand("down"); !strings.Contains(string(result.stderr), "the hosts have no record of") {
+		require.True(r.t, result.isSuccess, "%v: snownet down failed:\n%s", errNoRemedy, result.stderr)
+	}
 }
 
 // cleanUpNetwork is stopNetwork for the end of the test, also after an interrupt.

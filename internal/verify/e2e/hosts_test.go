@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // testAgent is an agent on loopback.
@@ -95,6 +97,22 @@ func TestRestoreRefusesAHostThatMissedTheDeletion(t *testing.T) {
 	require.NoError(t, host.NewLocal(host.Options{RootDirectory: agents[1].directory}).Uninstall(n.ctx))
 	n.runCommand("restore %s --hosts %s --nodes 2", location, hostsPath)
 	n.runCommand("down --delete") // The restarted agent ends before the network's cleanup.
+}
+
+func TestRestoreAccountsForASilentHostThatMissedTheDeletion(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, agents := n.startAgents("east", "west")
+	n.runCommand("up --hosts %s --nodes 2 --accounts 100 %s", hostsPath, shortSchedule)
+	n.runCommand("backup %s", location)
+	agents[1].stop()
+	n.runCommand("down --delete --force")
+	var violation error
+	if n.startCommand("restore %s --hosts %s --nodes 2", location, hostsPath).waitForExit() == 0 && len(listProcesses(t, agents[1].directory)) > 0 {
+		violation = errors.New("restore has succeeded while a listed host runs a validator of the deleted network")
+	}
+	knownissue.ExpectFailure(t, "restore-beside-silent-host", violation)
+	n.runCommand("down --delete --force")
 }
 
 func TestGeneratedChainContinuesOnHosts(t *testing.T) {

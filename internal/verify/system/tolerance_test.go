@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/protocol/snow"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
@@ -31,6 +32,11 @@ func getQuorumSize(rosterSize int) int {
 // hasSupersededCopy reports whether a healthy network has a node directory that is no member's.
 func (w *world) hasSupersededCopy() bool {
 	return len(w.listNodeDirectories()) > len(w.listRunningNodes())
+}
+
+func isNodeRecorded(operator *computer, name string) bool {
+	stored, _ := statefile.ReadJSON[struct{ Nodes []struct{ Name string } }](filepath.Join(operator.directory, "network.json"))
+	return slices.Contains(stored.Nodes, struct{ Name string }{name})
 }
 
 // impairment is a fault of one node or host.
@@ -100,9 +106,6 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	}
 	w.writeLine("test", "%s is %s", victim.name, fault.name)
 	w.requireOperator()
-	if len(w.operators) > 1 { // A directory learns of a node that another one has added only from the node's host.
-		w.requireCommand(operator, "status")
-	}
 	endExemption := w.exemptFromLatency()
 	w.changeEpisode(func(e *episodeState) { e.endExemptions = append(e.endExemptions, endExemption) })
 	defer w.disturbMachine(victim.machine)()
@@ -137,7 +140,12 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	}
 	if hasArchive && !fault.preventsDrain || fault.name == "stopped" {
 		changes = append(changes, func() {
-			requireCommand("drain", victim.name)()
+			// A directory learns of a node that another one has added only from the node's host.
+			drainer, listing := operator, filterSlice(w.operators, func(other *computer) bool { return isNodeRecorded(other, victim.name) })
+			if !fault.allowsDown && len(listing) > 0 && !slices.Contains(listing, operator) {
+				drainer = listing[0]
+			}
+			w.requireCommand(drainer, "drain", victim.name, toleranceTimeout)
 			w.checkHandOver([]string{victim.name})
 		})
 	}
