@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -193,5 +195,32 @@ func TestPayoutOfRelease4ToAnOpenedAccountIsPaidOnce(t *testing.T) {
 			}
 		}
 		require.Equal(t, reply{Balance: 2*depositAmount + 100}, call(request{Call: "account", Account: openedAccount}))
+	})
+}
+
+// The chain is replaced between the Payer's check of the receiver and its submission, which a node of release 4 would admit.
+func TestPayoutIsNotSentToAnotherChainThanItsReceiverWasCheckedOn(t *testing.T) {
+	runWithStoreFiles(t, func(t *testing.T, call driver, files *storeFiles) {
+		s := newScene(t)
+		fork := s.StartFork(t, 0, 7)
+		fork.AcceptBlock()
+		payInBlock(t, fork, s.signer.Sign(s.GetKey(0), client.NewOpening(0, client.GetPublicKey(s.GetKey(50)), 0, 0)))
+		var isReplaced, wasSubmitted atomic.Bool
+		original, replacement := s.newProxy(), newProxy(func() string { return fork.Nodes[0].URL })
+		server := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			wasSubmitted.CompareAndSwap(false, request.Method == http.MethodPost)
+			if isReplaced.Load() {
+				replacement.ServeHTTP(writer, request)
+				return
+			}
+			isReplaced.Store(request.URL.Path == "/v1/accounts/1") // The store reads the payer's first nonce.
+			original.ServeHTTP(writer, request)
+		}))
+		call.connect(client.Position{}, callTimeout, server.URL)
+		received := call(request{
+			Call: "pay_and_acknowledge", Path: files.writeStore(nil), Account: openedAccount, Key: s.key.String(), Seed: hex.EncodeToString(s.GetKey(1).Seed()), Reference: 1, Amount: 10,
+		})
+		require.Contains(t, received.Message, "was not opened with receiver")
+		require.False(t, wasSubmitted.Load())
 	})
 }

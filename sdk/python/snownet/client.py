@@ -50,6 +50,10 @@ class _AttemptError(Exception):
         self.document: Document = {}
 
 
+class PositionResetError(Exception):
+    """A chain replacement was acknowledged after the reads on which a submission relies."""
+
+
 def _parse_error(response: httpcore.Response) -> _AttemptError:
     try:
         document = json.loads(response.read())
@@ -136,6 +140,9 @@ class Client:
 
     def find_accounts(self, public_key: str) -> list[int]:
         """Returns the accounts that an opening or a replacement has given `public_key`, even if they have another key now."""
+        return self._find_accounts(public_key, None)
+
+    def _find_accounts(self, public_key: str, kind: str | None) -> list[int]:
         if not public_key:
             raise ValueError("public_key is empty; expected 64 hexadecimal digits")
 
@@ -146,7 +153,7 @@ class Client:
         accounts: list[int] = []
         next_index: int | None = 0
         while next_index is not None:
-            page, next_index = self._read_answer("/v1/account-changes", {"public_key": public_key, "from": str(next_index)}, parse_changes)
+            page, next_index = self._read_answer("/v1/account-changes", {"public_key": public_key, "kind": kind, "from": str(next_index)}, parse_changes)
             accounts += page
         return accounts
 
@@ -181,11 +188,17 @@ class Client:
 
     def submit_transaction(self, transaction: Transaction) -> Result:
         """Sends `transaction` until it has a final outcome. Repeating the call never pays twice. A rejection is a Result too."""
+        return self._submit_transaction(transaction, None)
+
+    def _submit_transaction(self, transaction: Transaction, reset_count: int | None) -> Result:
+        """Sends nothing once the tracker has another `reset_count`, if one is given. Until then, every position is on one chain."""
         started_at = time.monotonic()
 
         def send_once(endpoint: str, timeout: float) -> Result:
             body = transaction.body | {"age_ms": int(1000 * (time.monotonic() - started_at))}
-            return self._request_answer(f"{endpoint}/v1/transfers", {"wait": f"{_SUBMISSION_WAIT}s"}, timeout, parse_outcome, body)
+            answers = self._stream_answers(f"{endpoint}/v1/transfers", {"wait": f"{_SUBMISSION_WAIT}s"}, timeout, parse_outcome, body, reset_count=reset_count)
+            with closing(answers):
+                return next(answers)
 
         def parse_outcome(document: Document) -> Result:
             if _check_field(document, "id", transaction.id)["status"] == "pending":
@@ -227,18 +240,21 @@ class Client:
     def _read_answer(self, path: str, query: _Query, parse: Callable[[Document], _T]) -> _T:
         return self._call_endpoints(lambda endpoint, timeout: self._request_answer(endpoint + path, query, timeout, parse), is_submission=False)
 
-    def _request_answer(self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None) -> _T:
-        with closing(self._stream_answers(url, query, timeout, parse, body)) as answers:
+    def _request_answer(self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T]) -> _T:
+        with closing(self._stream_answers(url, query, timeout, parse)) as answers:
             return next(answers)
 
     def _stream_answers(
-        self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None, tracker: PositionTracker | None = None
+        self, url: str, query: _Query, timeout: float, parse: Callable[[Document], _T], body: Document | None = None, tracker: PositionTracker | None = None,
+        reset_count: int | None = None,
     ) -> Generator[_T, None, None]:
         """Yields the proven answers of one response, the first within `timeout`, and always ends with an error."""
         if self._is_closed:
             raise SnownetError("the client is closed")
         tracker = tracker or self._tracker
         checked, pool = tracker.position, self._pool.get_value()
+        if reset_count not in (None, tracker.reset_count):
+            raise PositionResetError
         url += "?" + urlencode({name: value for name, value in (query | {"position": checked}).items() if value})
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
         start_timeout(timeout)

@@ -1,6 +1,8 @@
 """Pays each payout exactly once, by tying it to one nonce before anything is sent."""
 
-from .client import Client
+from contextlib import suppress
+
+from .client import Client, PositionResetError
 from .nonce_store import NonceStore, Payout
 from .responses import Account, Result
 from .signing import Signer, Transaction
@@ -19,6 +21,13 @@ class Payer:
             raise ValueError("reference is 0; expected the payout's number, from 1")
         # This checks the values before they take a nonce.
         self._sign_payout(payout, 0, None)
+        while True:
+            with suppress(PositionResetError):
+                return self._pay_on_one_chain(payout)
+
+    def _pay_on_one_chain(self, payout: Payout) -> Result:
+        """Sends only to the chain on which it has checked the receiver, since release 4 admits the bare index of a later owner."""
+        reset_count = self._client._tracker.reset_count if self._is_opened(payout.receiver) else None
         receiver = self._check_receiver(payout)
         payer_id = f"{self._signer.genesis_hash}:{self._account}"
         stored, nonce = self._store.assign_nonce(payer_id, payout, lambda: self._client.get_account(self._account).next_nonce)
@@ -27,10 +36,10 @@ class Payer:
         # Release 4 cannot execute a transfer with a key, so the key is signed only if the network needs it.
         opening_key = None if payout.receiver == self._account else receiver.opening_key
         signed_key, other_key = (opening_key, None) if receiver.needs_opening_key else (None, opening_key)
-        result = self._client.submit_transaction(self._sign_payout(payout, nonce, signed_key))
+        result = self._client._submit_transaction(self._sign_payout(payout, nonce, signed_key), reset_count)
         if result.reason == "nonce_conflict" and opening_key is not None:
             # An earlier call may have used the nonce for the other form of this payout, which has another ID.
-            return self._client.submit_transaction(self._sign_payout(payout, nonce, other_key))
+            return self._client._submit_transaction(self._sign_payout(payout, nonce, other_key), reset_count)
         return result
 
     def _sign_payout(self, payout: Payout, nonce: int, opening_key: str | None) -> Transaction:
@@ -43,7 +52,7 @@ class Payer:
         return account >= self._genesis_account_count
 
     def _check_receiver(self, payout: Payout) -> Account:
-        """Returns the receiver if it is the intended one. If the chain is replaced afterwards, the nodes refuse the transfer to a later owner."""
+        """Returns the receiver if it is the intended one."""
         receiver = self._client.get_account(payout.receiver)
         if not self._is_opened(payout.receiver):
             return receiver
@@ -51,7 +60,12 @@ class Payer:
             raise ValueError(f"receiver {payout.receiver} is an opened account; expected the key with which it was opened as receiver_key")
         key = payout.receiver_key.lower()
         # A later owner of the index could name the earlier owner's key in a replacement.
-        if key != receiver.opening_key and (receiver.needs_opening_key or key != receiver.public_key and payout.receiver not in self._client.find_accounts(key)):
+        if receiver.opening_key is None and not (self._client.position or "").endswith(":0"):
+            # Release 4 does not report whether the recovery or restore preceded the opening.
+            is_intended = payout.receiver in self._client._find_accounts(key, "open_account")
+        else:
+            is_intended = key == receiver.opening_key or not receiver.needs_opening_key and (key == receiver.public_key or payout.receiver in self._client.find_accounts(key))
+        if not is_intended:
             raise ValueError(f"receiver {payout.receiver} was not opened with receiver_key {key}; find_accounts returns the accounts of that key")
         return receiver
 

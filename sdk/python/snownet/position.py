@@ -19,10 +19,12 @@ class PositionTracker:
         if position is not None:
             _parse_position(position)
         self.position = position
+        self.reset_count = 0
         self._lock = ProcessLocal(threading.Lock)
 
     def forget_position(self) -> None:
         with self._lock.get_value():
+            self.reset_count += 1
             self.position = None
 
     def add_answer(self, checked: str | None, answered: str) -> bool:

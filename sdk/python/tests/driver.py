@@ -2,7 +2,7 @@
 
 import json
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 from typing import Any
 
@@ -19,6 +19,19 @@ def open_store(path: str, is_release4: bool) -> NonceStore:
 
 def describe_entry(entry: StatementEntry) -> Document:
     return {"id": entry.id, "height": entry.height, "cursor": entry.cursor}
+
+
+class AcknowledgingStore:
+    """Acknowledges a chain replacement after its first assignment, as another thread could."""
+
+    def __init__(self, store: NonceStore, client: Client) -> None:
+        self.store, self.clients = store, [client]
+
+    def assign_nonce(self, payer_id: str, payout: Payout, get_first_nonce: Callable[[], int]) -> tuple[Payout, int]:
+        assignment = self.store.assign_nonce(payer_id, payout, get_first_nonce)
+        if self.clients:
+            self.clients.pop().acknowledge_chain_replacement()
+        return assignment
 
 
 class Driver:
@@ -48,9 +61,12 @@ class Driver:
             case "assign":
                 stored, nonce = open_store(request["path"], request["is_release4"]).assign_nonce("payer", payout, lambda: 40)
                 return {"nonce": nonce, "amount": stored.amount}
-            case "pay":
+            case "pay" | "pay_and_acknowledge":
+                store = open_store(request["path"], False)
+                if request["call"] == "pay_and_acknowledge":
+                    store = AcknowledgingStore(store, self.client)
                 signer = Signer(self.client.get_network().genesis_hash, request["seed"])
-                result = Payer(self.client, signer, 1, open_store(request["path"], False)).pay_once(payout)
+                result = Payer(self.client, signer, 1, store).pay_once(payout)
                 return {"id": result.id, "status": result.status}
         return {}
 

@@ -42,6 +42,9 @@ class AttemptError extends Error {
   }
 }
 
+/** A chain replacement was acknowledged after the reads on which a submission relies. */
+export class PositionResetError extends Error {}
+
 async function parseError({ statusCode, headers, body }: Dispatcher.ResponseData): Promise<AttemptError> {
   const { code, message, accepted_height, results = [], resume_cursor, common_height = 0 } = ((await body.json().catch(() => null)) ?? {}) as Document;
   const retryAfterMs = /^\d+$/.test(`${headers["retry-after"]}`) ? 1000 * Number(headers["retry-after"]) : 0;
@@ -90,6 +93,8 @@ export class Client {
   readonly #agent: Agent;
   readonly #attemptSlots = new Semaphore(MAX_CONCURRENT_ATTEMPTS);
   #preferredIndex = 0;
+  /** @internal The number of acknowledged chain replacements. While it is constant, every position is on one chain. */
+  resetCount = 0;
 
   constructor(endpoints: string[], { token, caFile, position, timeoutMs = 60_000 }: ClientOptions = {}) {
     if (!Array.isArray(endpoints) || endpoints.length === 0) throw new RangeError("endpoints must be an array of at least one URL");
@@ -118,6 +123,7 @@ export class Client {
 
   /** Lets calls continue after a ChainReplacedError. Then submit again the transactions whose answers you rely on. */
   acknowledgeChainReplacement(): void {
+    this.resetCount++;
     this.#tracker.position = undefined;
   }
 
@@ -131,6 +137,11 @@ export class Client {
 
   /** Returns the accounts that an opening or a replacement has given `publicKey`, even if they have another key now. */
   async findAccounts(publicKey: string): Promise<number[]> {
+    return this.findAccountsByKind(publicKey, undefined);
+  }
+
+  /** @internal */
+  async findAccountsByKind(publicKey: string, kind: string | undefined): Promise<number[]> {
     if (!publicKey) throw new RangeError("publicKey is empty; expected 64 hexadecimal digits");
     const parseChanges = ({ changes, next, has_more }: Document) => ({
       accounts: changes.map((change: Document) => checkField(change, "public_key", publicKey.toLowerCase()).to) as number[],
@@ -138,7 +149,7 @@ export class Client {
     });
     const accounts: number[] = [];
     for (let next: number | undefined = 0; next !== undefined; ) {
-      const page: ReturnType<typeof parseChanges> = await this.#readAnswer("/v1/account-changes", { public_key: publicKey, from: `${next}` }, parseChanges);
+      const page: ReturnType<typeof parseChanges> = await this.#readAnswer("/v1/account-changes", { public_key: publicKey, kind, from: `${next}` }, parseChanges);
       accounts.push(...page.accounts);
       next = page.next;
     }
@@ -176,12 +187,18 @@ export class Client {
 
   /** Sends `transaction` until it has a final outcome. Repeating the call never pays twice. A rejection is a Result too. */
   async submitTransaction(transaction: Transaction): Promise<Result> {
+    return this.submitUntilReset(transaction, undefined);
+  }
+
+  /** @internal Sends nothing once `resetCount`, if given, differs from the client's. */
+  async submitUntilReset(transaction: Transaction, resetCount: number | undefined): Promise<Result> {
     const startedAt = performance.now();
     const parseOutcome = (document: Document) => {
       if (checkField(document, "id", transaction.id).status !== "pending") return parseResult(document);
       throw new AttemptError(`pending: ${document.reason ?? "no decision yet"}`, { isOnChain: true });
     };
     return this.#callEndpoints(true, (endpoint, timeoutMs) => {
+      if (resetCount !== undefined && resetCount !== this.resetCount) throw new PositionResetError();
       const body = JSON.stringify({ ...transaction.body, age_ms: Math.floor(performance.now() - startedAt) });
       return takeFirst(this.#streamAnswers(`${endpoint}/v1/transfers`, { wait: `${SUBMISSION_WAIT_MS}ms` }, timeoutMs, parseOutcome, body));
     });

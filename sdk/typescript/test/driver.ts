@@ -1,6 +1,6 @@
 // Makes the calls of the Go tests in sdk/: one JSON request on each line of the input, and one reply on each line of the output.
 import { createInterface } from "node:readline";
-import { type ChainReplacedError, Client, FileNonceStore, Payer, Signer, type StatementEntry } from "snownet";
+import { type ChainReplacedError, Client, FileNonceStore, type NonceStore, Payer, Signer, type StatementEntry } from "snownet";
 
 const stores = new Map<string, FileNonceStore>();
 let client: Client;
@@ -9,6 +9,12 @@ let entries: AsyncGenerator<StatementEntry, void>;
 function openStore(path: string): FileNonceStore {
   if (!stores.has(path)) stores.set(path, new FileNonceStore(path));
   return stores.get(path)!;
+}
+
+/** Acknowledges a chain replacement after its first assignment, as a concurrent call could. */
+function createAcknowledgingStore(store: NonceStore): NonceStore {
+  const clients = [client];
+  return { assignNonce: (...parameters) => store.assignNonce(...parameters).finally(() => clients.pop()?.acknowledgeChainReplacement()) };
 }
 
 async function handleRequest(request: Record<string, any>): Promise<object | void> {
@@ -40,7 +46,10 @@ async function handleRequest(request: Record<string, any>): Promise<object | voi
       return { nonce, amount: stored.amount };
     }
     case "pay":
-      return new Payer(client, new Signer((await client.getNetwork()).genesisHash, request.seed), 1, openStore(request.path)).payOnce(payout);
+    case "pay_and_acknowledge": {
+      const store = request.call === "pay" ? openStore(request.path) : createAcknowledgingStore(openStore(request.path));
+      return new Payer(client, new Signer((await client.getNetwork()).genesisHash, request.seed), 1, store).payOnce(payout);
+    }
   }
 }
 
