@@ -1,12 +1,14 @@
 package ledgerclient
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -58,7 +60,48 @@ func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 				knownissue.ExpectFailure(t, "repeated-opening-from-another-directory", violation)
 			} else {
 				require.NoError(t, violation)
+				requireBalance(t, ledger, opening.From, apitest.OpeningBalance-opening.Amount)
 			}
 		})
 	}
+}
+
+// The first command is interrupted while a node holds its opening, and the repetition begins before that one is decided.
+func TestInterruptedOpeningThatIsRepeatedWhilePendingOpensOneAccount(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	opening := chain.Payment(client.NewOpening(1, client.GetPublicKey(network.GetKey(50)), 7, 0))
+	load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, load.Release()) }()
+	network.Nodes[0].SetCutOff(true)
+	var commands errgroup.Group
+	var first, repeated *Receipt
+	firstCtx, interrupt := context.WithCancel(t.Context())
+	commands.Go(func() (err error) {
+		first, err = ledger.SendNewPayment(firstCtx, opening)
+		return err
+	})
+	network.Nodes[0].WaitForPending(t, 1)
+	interrupt()
+	require.NoError(t, commands.Wait())
+	require.Equal(t, client.StatusPending, first.Status)
+
+	isWaiting := make(chan struct{})
+	reportWaiting := sync.OnceFunc(func() { close(isWaiting) })
+	ledger.ReportProgress = func(string, ...any) { reportWaiting() }
+	commands.Go(func() (err error) {
+		defer reportWaiting()
+		repeated, err = ledger.SendNewPayment(t.Context(), opening)
+		return err
+	})
+	<-isWaiting
+	network.Nodes[0].SetCutOff(false)
+	require.NoError(t, commands.Wait())
+	require.Equal(t, []any{client.StatusAccepted, network.Genesis.AccountCount}, []any{repeated.Status, int(repeated.Account)})
+	outcome, err := ledger.submitPayment(t.Context(), chain.Payment(first.Payment))
+	require.NoError(t, err)
+	require.True(t, first.ID == repeated.ID || outcome.Reason == client.ReasonNonceConflict, "the first opening is %+v", outcome)
+	requireBalance(t, ledger, opening.From, apitest.OpeningBalance-opening.Amount)
 }

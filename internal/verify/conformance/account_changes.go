@@ -69,8 +69,19 @@ func checkAccountChanges(s *session) {
 	s.expect(slices.Contains(s.readBlock(opened.Height).Transfers, entry), "block %d lacks the opening of account %d", opened.Height, opened.Account)
 	account := s.readAccount(opened.Account)
 	s.expect(account.PublicKey == opening.PublicKey.String(), "account %d has the key %s, expected %s", opened.Account, account.PublicKey, opening.PublicKey)
+	if account.OpeningKey != "" { // Release 4 reports none, and has no transfer with a key.
+		checkReceiverKey(s, account, opening.PublicKey)
+	}
 	s.waitForKey(opened.KeyHeight)
 	checkKeyReplacement(s, opened.Account, key)
+}
+
+// checkReceiverKey sends no transfer with the right key, which would prevent a rollback to release 4.
+func checkReceiverKey(s *session, account client.Account, openingKey client.PublicKey) {
+	s.expect(account.OpeningKey == openingKey.String(), "account %d has the opening_key %s, expected %s", account.Index, account.OpeningKey, openingKey)
+	payment := s.newPayment(0)
+	payment.To, payment.PublicKey = account.Index, client.GetPublicKey(generateKey())
+	s.postTransfers(s.signPayment(payment), 0).expectError("a transfer to an opened account with another key than its opening key", http.StatusUnprocessableEntity, client.CodeUnknownAccount)
 }
 
 func checkKeyReplacement(s *session, account uint32, oldKey ed25519.PrivateKey) {
