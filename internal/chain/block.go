@@ -26,6 +26,16 @@ type Block struct {
 	encoded []byte
 }
 
+// HasReceiverKey reports whether a transfer names the opening key of its receiver.
+func (b *Block) HasReceiverKey() bool {
+	for index := range b.Transfers {
+		if transfer := &b.Transfers[index]; !transfer.PublicKey.IsZero() && !transfer.IsAccountChange() {
+			return true
+		}
+	}
+	return false
+}
+
 // NewBlock encodes a block and computes its ID. It keeps changes, transfers and parts.
 func NewBlock(header Header, changes []RosterChange, transfers []Transfer, parts ...Part) *Block {
 	if header.Rules == 0 {

@@ -165,7 +165,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	}
 	return Description{
 		ID: hostID, AgentVersion: GetProgramVersion().Version, Platform: GetProgramVersion().Platform, ReleaseKey: l.options.ReleaseKey,
-		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases,
+		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases, IncompatibleReleases: l.listIncompatibleReleases(releases),
 		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(), KeepsRegistry: true, Policy: l.summarizePolicy(),
 		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil

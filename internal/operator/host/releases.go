@@ -15,12 +15,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/store"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // DefaultRelease names the copy of the binary that created a network or started an agent.
@@ -42,6 +44,8 @@ type Release struct {
 	Version      string `json:"version,omitempty"`
 	Platform     string `json:"platform,omitempty"`
 	PeerProtocol int    `json:"peer_protocol,omitempty"`
+	// ReadsReceiverKeys may be false for any binary that release 4 has added.
+	ReadsReceiverKeys bool `json:"-"`
 }
 
 // ErrObsoleteRelease is the cause of the error for a release whose peer protocol precedes this program's.
@@ -129,6 +133,7 @@ func (l *Local) readRelease(name string) (Release, error) {
 		stored.Program = l.identifyProgram(path) // The first release stored no metadata.
 	}
 	release.Version, release.Platform, release.PeerProtocol = stored.Program.Version, stored.Program.Platform, stored.Program.PeerProtocol
+	release.ReadsReceiverKeys = stored.Program.ReadsReceiverKeys
 	l.inspectedReleases.Store(name, inspectedRelease{release, file})
 	return release, nil
 }
@@ -277,6 +282,25 @@ func (l *Local) changeRelease(current *record, name string) error {
 	}
 	current.Release, current.ReleaseStartedAtUnixMs, current.ReleaseSHA256 = name, 0, chain.Hash{}
 	return nil
+}
+
+// listIncompatibleReleases returns Description.IncompatibleReleases.
+func (l *Local) listIncompatibleReleases(releases []Release) (incompatible []string) {
+	hasReceiverKeys := sync.OnceValue(func() bool {
+		names, _ := l.resolveNames(nil)
+		return slices.ContainsFunc(names, func(name string) bool {
+			current, err := l.readRecord(name)
+			return err == nil && statefile.Exists(wal.GetReceiverKeysPath(current.DataDirectory))
+		})
+	})
+	for _, release := range releases {
+		if release.PeerProtocol == p2p.ProtocolVersion && !release.ReadsReceiverKeys && hasReceiverKeys() {
+			if program := l.identifyProgram(l.getPath(releasesDirectoryName, release.Name)); program.PeerProtocol != 0 && !program.ReadsReceiverKeys {
+				incompatible = append(incompatible, release.Name)
+			}
+		}
+	}
+	return incompatible
 }
 
 // hasChainData reports whether a release may have written blocks to the node's data directory.

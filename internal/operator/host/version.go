@@ -23,13 +23,15 @@ type ProgramVersion struct {
 	Platform  string `json:"platform"`
 	// PeerProtocol must be the same in all running nodes of a network.
 	PeerProtocol int `json:"peer_protocol"`
+	// ReadsReceiverKeys is false for release 4.
+	ReadsReceiverKeys bool `json:"reads_receiver_keys,omitempty"`
 }
 
 // GetProgramVersion describes the running binary.
 func GetProgramVersion() ProgramVersion {
 	version := ProgramVersion{
 		Program: programName, Version: "unknown", GoVersion: runtime.Version(),
-		Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerProtocol: p2p.ProtocolVersion,
+		Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerProtocol: p2p.ProtocolVersion, ReadsReceiverKeys: true,
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		version.Version = build.Main.Version

@@ -96,6 +96,11 @@ func CheckPeerProtocol(target host.Release, descriptions map[string]host.Descrip
 	if err := target.CheckSupported(); err != nil {
 		return err
 	}
+	for _, description := range descriptions {
+		if slices.Contains(description.IncompatibleReleases, target.Name) {
+			return fmt.Errorf("release %q cannot read this chain, which has a transfer with a receiver's key: choose a later release than 4, or restore a backup that precedes that transfer", target.Name)
+		}
+	}
 	runningNodes := collections.Filter(nodes, func(node inventory.NodeStatus) bool { return node.PID != 0 })
 	isEstablished := 2*len(collections.Filter(runningNodes, func(node inventory.NodeStatus) bool {
 		running, _ := descriptions[node.Host].FindRelease(node.Release)

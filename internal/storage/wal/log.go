@@ -66,6 +66,8 @@ type Log struct {
 	file       *logFile
 	sparePaths []string
 	buffer     []byte
+	// hasReceiverKeys says that flagReceiverKeys has written its file.
+	hasReceiverKeys bool
 	// mark is nil without Options.MarkDirectory.
 	mark *markFile
 	// nextEndSlot and isEndNameSynced belong to SyncLogEnd.
@@ -154,6 +156,9 @@ func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }
 
 func (l *Log) writeBatch(records []chain.Record) error {
 	if err := l.checkSegmentContents(l.getActive()); err != nil {
+		return err
+	}
+	if err := l.flagReceiverKeys(records); err != nil {
 		return err
 	}
 	if l.getActive().length >= l.segmentBytes {
