@@ -70,6 +70,6 @@ What it leaves:
 
 - A client that learns an index on a restored clone, and pays it without a key on the original chain, pays that chain's owner. On the clone it needs the key.
 - Accounts that share an opening key are not told apart, so a payment can reach another account of the same key holder.
-- During an upgrade, a node of release 4 admits a bare index that the others refuse.
-- `check` sends no transfer with a key, because that would end the way back to release 4.
+- During an upgrade, a node of release 4 admits a bare index that the others refuse. The commands and the `Payer`s do not rely on that refusal.
+- `check` sends no transfer with the right key, because that would end the way back to release 4.
 - The repeated `account open` needed [a fix of its own](bugs/bug-repeated-open-makes-two-accounts.md).

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -97,6 +98,9 @@ func (f *senderFlags) sendPayment(app *application, command *cobra.Command, paym
 	} else if err := cmp.Or(checkReceiverKeyFlag(command, payment, ledger.Genesis), f.chooseKey(ledger, payment.From)); err != nil {
 		return err
 	}
+	if err := checkKeylessReceiver(ctx, ledger, payment, hasNonce); err != nil {
+		return err
+	}
 	send := ledger.SendNewPayment
 	if hasNonce && hasReference {
 		send = ledger.SendPayment
@@ -132,6 +136,21 @@ func checkReceiverKeyFlag(command *cobra.Command, payment chain.Payment, genesis
 		return newUsageError("--to-key does not apply, since account %d is in the genesis or is the sender", payment.To)
 	}
 	return nil
+}
+
+// checkKeylessReceiver fails if payment lacks a key that its receiver needs, unless it only asks for the outcome of a used nonce.
+func checkKeylessReceiver(ctx context.Context, ledger *ledgerclient.Client, payment chain.Payment, hasNonce bool) error {
+	if !payment.PublicKey.IsZero() || payment.To == payment.From {
+		return nil
+	}
+	isNeeded, err := ledger.NeedsOpeningKey(ctx, payment.To)
+	if err == nil && isNeeded && hasNonce {
+		err = ledger.LookUpNonces(ctx, slices.Values([]chain.NonceKey{payment.NonceKey()}), func(use ledgerclient.NonceUse) { isNeeded = use.State == ledgerclient.NonceUnused })
+	}
+	if err == nil && isNeeded {
+		return fmt.Errorf("%s: account %d was opened after a recovery or a restore; pass the --public-key of the intended receiver's `account open` as --to-key", client.CodeUnknownAccount, payment.To)
+	}
+	return err
 }
 
 // chooseKey makes ledger sign for account with the key of --key-file, or checks that the directory derives a key for it.

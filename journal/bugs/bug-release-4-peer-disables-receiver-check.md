@@ -11,3 +11,5 @@ Found by a model that tested the fix of [payments to a later owner](../receiver-
 **Cost.** During an upgrade from release 4, upgraded nodes take no payment to an account that was opened after a recovery or a restore.
 
 **Tests.** `TestReceiverKeyIsNeededOnlyForAnOpeningAfterARecovery` now requires the 503. `TestPayoutOfRelease4ToAnOpenedAccountIsPaidOnce` makes its new payouts after the upgrade, and repeats them beside release 4.
+
+**Second fix.** That was not enough, since the node of release 4 itself reports no `needs_opening_key` and admits the bare index. `transfer` and `replay` now compare the epoch of the opening's block, and send nothing. A `Payer` sends only to the chain on which it checked the receiver, and checks again after an acknowledged replacement. If release 4 answers for a recovered chain, it accepts only the opening key. Tests: `TestRelease4ReplayResumesWithAddedReceiverKeys`, `TestPayoutIsNotSentToAnotherChainThanItsReceiverWasCheckedOn`.

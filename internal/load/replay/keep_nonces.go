@@ -24,7 +24,7 @@ type nonceUses map[chain.NonceKey]keptNonceUse
 
 type keptNonceUse struct {
 	ledgerclient.NonceUse
-	// isRow is set if the transfer is a row of the trace, apart from its reference.
+	// isRow is set if the transfer is a row of the trace, apart from its reference and a missing receiver key.
 	isRow bool
 }
 
@@ -47,7 +47,8 @@ func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *t
 		if err != nil {
 			return nil, err
 		}
-		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed && removeReference(use.Payment) == row.Payment {
+		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed &&
+			(removeReference(use.Payment) == row.Payment || removeReference(use.Payment) == removeReceiverKey(row.Payment)) {
 			uses[row.NonceKey()] = keptNonceUse{use.NonceUse, true}
 		}
 	}
@@ -55,11 +56,11 @@ func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *t
 }
 
 // listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and those that have
-// expired or that another command has closed or chosen, so that their rows are reported as lost.
+// expired or that any transfer but a row has used, so that their rows are reported as lost.
 func (uses nonceUses) listUnpaid() map[uint32][]uint64 {
 	unpaid := map[uint32][]uint64{}
 	for key, use := range uses {
-		isTaken := !use.isRow && (use.IsClosed() || ledgerclient.IsCommandReference(use.Reference))
+		isTaken := use.State == ledgerclient.NonceUsed && !use.isRow
 		if use.State == ledgerclient.NonceUnused || use.State == ledgerclient.NonceExpired || isTaken {
 			unpaid[key.Account] = append(unpaid[key.Account], key.Nonce)
 		}
@@ -76,6 +77,17 @@ func (uses nonceUses) listReferences() map[chain.Payment]uint64 {
 		}
 	}
 	return references
+}
+
+// listKeylessRows is findKeylessUses for the rows that keep their nonces.
+func (uses nonceUses) listKeylessRows() map[chain.Payment]bool {
+	rows := map[chain.Payment]bool{}
+	for _, use := range uses {
+		if use.isRow && use.PublicKey.IsZero() {
+			rows[removeReference(use.Payment)] = true
+		}
+	}
+	return rows
 }
 
 func removeReference(payment chain.Payment) chain.Payment {

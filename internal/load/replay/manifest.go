@@ -172,7 +172,9 @@ func (m *manifest) checkInputs(options Options, genesisHash chain.Hash) error {
 	}
 	hash, err := host.HashFile(options.TracePath)
 	if err == nil && hash != m.TraceHash {
-		err = fmt.Errorf("%s has SHA-256 %s, expected %s", options.TracePath, hash, m.TraceHash)
+		if keylessHash, keylessErr := hashWithoutKeyColumn(options.TracePath); keylessHash != m.TraceHash {
+			err = cmp.Or(keylessErr, fmt.Errorf("%s has SHA-256 %s, expected %s", options.TracePath, hash, m.TraceHash))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("--resume %s: %w; nothing was sent; pass an unchanged copy of its trace as the argument", options.ResumePath, err)

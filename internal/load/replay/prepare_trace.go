@@ -56,8 +56,13 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		}
 	}
 	keptReferences := uses.listReferences()
+	if !r.isResumed() && len(source.ReceiverKeys) > 0 {
+		r.keylessUses = uses.listKeylessRows()
+	}
 	if r.start = (replayStart{height: r.startHeight, balances: table.Balances}); r.isResumed() {
-		if r.start, err = r.locateStart(ctx, source, table, current, keptReferences); err != nil {
+		if r.keylessUses, err = r.findKeylessUses(ctx, source, table, current); err != nil {
+			return fmt.Errorf("--resume: nothing was sent: %w", err)
+		} else if r.start, err = r.locateStart(ctx, source, table, current, keptReferences); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
 		}
 		table.Balances = r.start.balances
@@ -74,7 +79,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	} else if err := r.createManifest(ctx, recorded, table, uses); err != nil {
 		return err
 	}
-	recorded.applyManifest(r.manifest, keptReferences)
+	recorded.applyManifest(r.manifest, keptReferences, r.keylessUses)
 	if r.isResumed() {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
@@ -130,12 +135,12 @@ func (r *run) checkSenderKeys(ctx context.Context, source *trace.Trace) error {
 
 // checkReceiverKeys fails unless each to_key is its receiver's opening key, and the rows to an account that needs that key have one.
 func (r *run) checkReceiverKeys(ctx context.Context, source *trace.Trace) error {
-	if int(source.HighestKeylessReceiver) >= r.ledger.Genesis.AccountCount { // If any account needs its key, so do all later ones.
-		if account, err := r.ledger.ReadAccount(ctx, source.HighestKeylessReceiver); err != nil {
-			return err
-		} else if account.NeedsOpeningKey {
-			return fmt.Errorf("account %d was opened after a recovery or a restore, so each row to it needs the column to_key: the key with which the intended receiver was opened", account.Index)
-		}
+	// If any account needs its key, so do all later ones.
+	if isNeeded, err := r.ledger.NeedsOpeningKey(ctx, source.HighestKeylessReceiver); err != nil {
+		return err
+	} else if isNeeded {
+		return fmt.Errorf("account %d was opened after a recovery or a restore, so each row to it needs the column to_key: the key with which the intended receiver was opened; "+
+			"--resume accepts its trace with to_key appended as the last column", source.HighestKeylessReceiver)
 	}
 	if len(source.ReceiverKeys) == 0 {
 		return nil

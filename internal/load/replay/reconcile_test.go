@@ -109,8 +109,11 @@ func TestKeptNonceInAGapIsExpectedToBeAccepted(t *testing.T) {
 	t.Parallel()
 	network, options := startFakeNetwork(t, 2, 4, 100), Options{KeepNonces: true, Ordered: true}
 	first := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,3,1,0\n0,3,1,2\n", options)
-	second := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,1,50,1\n0,2,50,1\n0,1,7,2\n1,2,150,0\n", options)
+	second := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,1,50,1\n0,2,50,1\n0,3,1,2\n0,1,7,2\n1,2,150,0\n", options)
 	network.requireReconciled(first, second)
+
+	third := network.replayTrace(t.Context(), "from,to,amount,nonce\n0,1,7,0\n", options)
+	require.Contains(t, network.reconcileResults(first, second, third).Format(), "row 0: expected accepted, but on the chain it is absent", "no row of this trace has used the nonce")
 }
 
 func TestReconcileAcceptsARepeatedTrace(t *testing.T) {

@@ -39,6 +39,8 @@ type recordedLoad struct {
 	// unless keptReferences has an equal transfer on the chain, whose retry it is.
 	reference      uint64
 	keptReferences map[chain.Payment]uint64
+	// keylessUses is the result of findKeylessUses.
+	keylessUses map[chain.Payment]bool
 	// resumedNextNonces has the next nonces at the start of a resumed run, and is nil for any other.
 	resumedNextNonces []uint64
 }
@@ -60,8 +62,8 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 }
 
 // applyManifest must precede listSteps.
-func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64) {
-	l.reference, l.keptReferences = m.Reference, keptReferences
+func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64, keylessUses map[chain.Payment]bool) {
+	l.reference, l.keptReferences, l.keylessUses = m.Reference, keptReferences, keylessUses
 	for account, nonces := range m.GapNonces {
 		for _, nonce := range nonces {
 			l.model.unusedBelow[chain.NonceKey{Account: account, Nonce: nonce}] = true
@@ -186,7 +188,10 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				row.Nonce = l.nextNonces[row.From]
 				l.nextNonces[row.From]++
 			default:
-				nonceSource, row.Reference = results.NonceFromTrace, l.keptReferences[removeReference(row.Payment)]
+				nonceSource = results.NonceFromTrace
+			}
+			if row.Payment = l.chooseForm(row.Payment); nonceSource == results.NonceFromTrace {
+				row.Reference = l.keptReferences[removeReference(row.Payment)]
 			}
 			isRepeated = isRepeated && row.Nonce < l.resumedNextNonces[row.From]
 			next.isRepeated = isRepeated
@@ -198,6 +203,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
 				rival.PublicKey = l.trace.ReceiverKeys[rival.To]
+				rival = l.chooseForm(rival)
 				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival, expected: l.model.executePayment(rival)})
 				injectedCount++
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -41,6 +42,9 @@ const (
 
 // run is the state of one call of Run. One goroutine uses it.
 type run struct {
+	// keylessUses is the result of findKeylessUses.
+	keylessUses map[chain.Payment]bool
+
 	network ledgerclient.Network
 	ledger  *ledgerclient.Client
 	signer  *keys.Signer

@@ -59,3 +59,16 @@ func TestOrderedReplayFailsIfARowLosesItsFunds(t *testing.T) {
 	}})
 	require.ErrorContains(t, summary.Check(), "1 rows did not get the outcome of the trace's order")
 }
+
+func TestKeptNonceThatAnyOtherTransferUsedIsLost(t *testing.T) {
+	t.Parallel()
+	const contents = traceHeader + "0,0,1,5,0\n"
+	for _, reference := range []uint64{0, 7} {
+		network := startFakeNetwork(t, 1, 10, 100)
+		network.submitAsOtherClient(chain.Payment{To: 2, Amount: 1, Reference: reference})
+		network.waitUntilUsed(1)
+		summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, contents), KeepNonces: true})
+		require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
+		require.Contains(t, network.reconcileResults(network.replayTrace(t.Context(), contents, Options{KeepNonces: true})).Format(), "it is absent")
+	}
+}

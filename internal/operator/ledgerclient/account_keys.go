@@ -131,6 +131,36 @@ func collectChangedAccounts(changes []client.AccountChange) accountset.Set {
 	return accountset.Collect(slices.Values(slices.Compact(accounts)))
 }
 
+// NeedsOpeningKey reports whether a recovery or a restore may have preceded the opening of the account at index.
+// A node of release 4 neither reports that nor demands the key, so a command checks it before it sends a bare index.
+func (c *Client) NeedsOpeningKey(ctx context.Context, index uint32) (bool, error) {
+	openingIndex := int(index) - c.Genesis.AccountCount
+	if openingIndex < 0 {
+		return false, nil
+	}
+	reader, err := c.OpenReader(ctx)
+	if err != nil {
+		return false, err
+	}
+	account, err := reader.ReadAccount(ctx, index)
+	if err != nil || account.OpeningKey != "" || account.Position.Epoch == 0 {
+		return account.NeedsOpeningKey, err
+	}
+	reader.MinHeight = max(reader.MinHeight, account.AcceptedHeight)
+	openings, err := reader.ListAccountChanges(ctx, client.AccountChangeFilter{Kind: client.KindOpenAccount})
+	if err != nil || openingIndex >= len(openings) {
+		return true, err
+	}
+	for block, err := range c.StreamBlocks(ctx, openings[openingIndex].Height, openings[openingIndex].Height) {
+		if err != nil {
+			return true, fmt.Errorf("a node of release 4 does not report whether account %d needs its opening key, and the block of its opening is unavailable: %w", index, err)
+		} else if block.Epoch == 0 {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 // findEarlierChange returns the Receipt of an accepted account change that has had the effect of change, or nil.
 func (c *Client) findEarlierChange(ctx context.Context, change chain.Payment) (*Receipt, error) {
 	reader, err := c.openReader(ctx, true)

@@ -18,11 +18,6 @@ func DrawRenumberedReference() uint64 {
 	return firstRenumberedReference + rand.Uint64N(referenceRangeSize)
 }
 
-// IsCommandReference reports whether DrawReference or DrawRenumberedReference can return reference.
-func IsCommandReference(reference uint64) bool {
-	return reference >= firstDrawnReference && reference < firstRenumberedReference+referenceRangeSize
-}
-
 // IsRenumberedReference reports whether DrawRenumberedReference can return reference.
 func IsRenumberedReference(reference uint64) bool {
 	return reference >= firstRenumberedReference && reference < firstRenumberedReference+referenceRangeSize

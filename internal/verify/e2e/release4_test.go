@@ -13,6 +13,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/access"
+	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/wal"
 )
 
 // Release 4 has this build's peer protocol and formats, so these tests let it write its data itself.
@@ -136,4 +138,70 @@ func TestRelease4AgreesWithThisBuildDuringAnUpgradeAndARollback(t *testing.T) {
 	load.finishLoad()
 	n.auditResults()
 	require.Equal(t, validatorIDs, n.listValidatorIDs())
+}
+
+// Release 4 pays a part of a trace to an account that needs its key after the upgrade.
+func TestRelease4ReplayResumesWithAddedReceiverKeys(t *testing.T) {
+	const index, rowCount = 10, 6
+	original, backupPath := newRelease4Network(t), filepath.Join(t.TempDir(), "backup")
+	n := release4Network{newNetwork(t), original.programPath}
+	original.runRelease4("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	original.runRelease4("backup %s", backupPath)
+	n.runRelease4("restore %s --nodes 1", backupPath)
+	_, key := n.generateKeyFile("customer.key")
+	n.runRelease4("account open --from 0 --public-key %s", key)
+	tracePath, manifestPath := filepath.Join(t.TempDir(), "trace.csv"), filepath.Join(t.TempDir(), "trace.manifest")
+	writeTrace := func(amount int, column, value string) {
+		contents := "time_ms,from,to,amount" + column + "\n"
+		for row := range rowCount {
+			contents += fmt.Sprintf("%d,1,%d,%d%s\n", 2*row/rowCount*1000, index, amount, value)
+		}
+		require.NoError(t, os.WriteFile(tracePath, []byte(contents), 0o600))
+	}
+	writeTrace(1, "", "")
+	n.runRelease4("replay %s --manifest %s --duration 500ms", tracePath, manifestPath)
+
+	// The node of release 4 would admit these, whoever has the index.
+	n.startCommand("transfer --from 2 --to %d --amount 1", index).expectExit(1, "--to-key")
+	n.startCommand("transfer --from 2 --to %d --amount 1 --nonce 0", index).expectExit(1, "--to-key")
+	n.startCommand("replay --resume %s --duration 1h", manifestPath).expectExit(1, "nothing was sent", "to_key")
+	require.EqualValues(t, rowCount/2, n.getBalance(index))
+
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	writeTrace(2, ",to_key", ","+key)
+	n.startCommand("replay --resume %s", manifestPath).expectExit(1, "SHA-256")
+	writeTrace(1, ",to_key", ","+key)
+	n.runCommand("replay --resume %s --duration 2s --results %s", manifestPath, n.getResultsPath())
+	n.runCommand("replay --resume %s", manifestPath)
+	n.runCommand("reconcile --results %s", n.getResultsPath())
+	require.EqualValues(t, rowCount, n.getBalance(index))
+}
+
+func TestRelease4IsRefusedAfterATransferWithAReceiverKey(t *testing.T) {
+	const index, refusal = 10, "cannot read this chain"
+	n := newRelease4Network(t)
+	n.runCommand("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	n.runCommand("release add previous %s", n.programPath)
+	n.runRelease4("release add next %s", binaryPath)
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	n.runCommand("transfer --from 1 --to %d --to-key %s --amount 7", index, key)
+	n.startCommand("restart --all --to-release previous").expectExit(1, refusal)
+	require.EqualValues(t, 7, n.getBalance(index))
+	n.runCommand("down")
+	n.startCommand("up --to-release previous").expectExit(1, refusal)
+	n.runCommand("up --to-release next")
+	require.EqualValues(t, 7, n.getBalance(index))
+
+	// That refusal needs a file that a node writes only when it logs the block.
+	checkFlag := func(network *testNetwork) error {
+		_, err := os.Stat(wal.GetReceiverKeysPath(filepath.Join(network.directory, "nodes", network.listNodes()[0].Name, "data")))
+		return err
+	}
+	require.NoError(t, checkFlag(n.testNetwork))
+	restored, backupPath := newNetwork(t), filepath.Join(t.TempDir(), "backup")
+	n.runCommand("backup %s", backupPath)
+	restored.runCommand("restore %s --nodes 1", backupPath)
+	knownissue.ExpectFailure(t, "rollback-after-restore-of-receiver-keys", checkFlag(restored))
 }
