@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
@@ -199,6 +200,9 @@ func (w *world) damageFile(random *rand.Rand, directory nodeDirectory, part stri
 	defer func() {
 		if filepath.Base(path) == storage.LabelFileName { // Only a start reads it, perhaps in a later episode.
 			w.runLocked(func() { w.blocks.damagedLabels[directory.name] = true })
+			if !statefile.Exists(path) { // A running node stops for a deleted one, which the remedies must see.
+				w.sleep(fileCheckTimeout)
+			}
 		}
 	}()
 	w.destroyData(directory.machine, func() error {
