@@ -33,6 +33,7 @@ func (s *Syncer) syncBlocks(ctx context.Context, replica Replica, peers survey, 
 	s.progress.beginPhase(time.Now(), PhaseBlocks, 0)
 	headers, err := s.fetchConfirmedHeaders(ctx, peers, head.Height+1, target)
 	if err != nil {
+		s.failedBlockDownloadCount++
 		return err
 	}
 	if parent := headers[0].Parent; parent != head.BlockID {
@@ -108,11 +109,13 @@ func (s *Syncer) importBatches(ctx context.Context, replica Replica, peers surve
 		}
 		batch := <-downloads[index]
 		if batch.err != nil {
+			s.failedBlockDownloadCount++
 			return fmt.Errorf("fetch blocks from height %d: %w", batches[index][0].Height, batch.err)
 		}
 		if err := replica.ImportBlocks(ctx, batch.blocks); err != nil {
 			return fmt.Errorf("import blocks from height %d: %w", batch.blocks[0].Height, err)
 		}
+		s.failedBlockDownloadCount = 0
 		s.progress.recordHeights(time.Now(), replica.GetHead().Height, 0)
 	}
 	return nil

@@ -21,6 +21,10 @@ const probeSize = 2
 // A node with a chain prefers a snapshot to blocks if it skips minSkippedSteps snapshot steps and minSkippedHeights, or an interval.
 const minSkippedSteps, minSkippedHeights = 4, 1024
 
+// A node prefers blocks only while they arrive, since a peer may list blocks that it cannot read. After
+// maxFailedBlockDownloads in a row, it takes any snapshot above its head.
+const maxFailedBlockDownloads = 2
+
 // ErrForked means that the peers' chain does not extend the local one, so nothing can be imported.
 var ErrForked = errors.New("the network's chain does not extend this node's chain")
 
@@ -57,6 +61,8 @@ type Syncer struct {
 	logger     *slog.Logger
 	progress   progressTracker
 	hasFailed  bool
+	// failedBlockDownloadCount counts the failed downloads of headers or blocks since the node last advanced or was up to date.
+	failedBlockDownloadCount int
 
 	checkSnapshot SnapshotCheck
 	// refusedSnapshots holds the errors of checkSnapshot by manifest, so that a file is downloaded once.
@@ -95,7 +101,9 @@ func (s *Syncer) Sync(ctx context.Context, replica Replica) (Step, error) {
 		archiveCount = sampledArchives
 	}
 	step, err := s.takeStep(ctx, replica, s.client.drawSample(archiveCount))
-	s.hasFailed = err != nil
+	if s.hasFailed = err != nil; !s.hasFailed {
+		s.failedBlockDownloadCount = 0
+	}
 	return step, err
 }
 
@@ -125,11 +133,12 @@ func (s *Syncer) takeStep(ctx context.Context, replica Replica, sample []chain.V
 	target := peers.chooseTarget(head.Height + 1)
 	// A snapshot leaves a gap for backfill, so a node that has history takes one only to skip many blocks.
 	minSnapshotHeight, minSkippedBlocks := head.Height+1, min(s.parameters.SnapshotInterval, max(minSkippedHeights, minSkippedSteps*s.parameters.GetSnapshotStep()))
-	if head.Height > 0 && target > 0 {
+	prefersBlocks := head.Height > 0 && target > 0 && s.failedBlockDownloadCount < maxFailedBlockDownloads
+	if prefersBlocks {
 		minSnapshotHeight += minSkippedBlocks
 	}
 	heights := slices.DeleteFunc(peers.listCommittedSnapshots(s.parameters, minSnapshotHeight), func(height uint64) bool {
-		return head.Height > 0 && peers.areBlocksCheaper(head.Height+1, height)
+		return prefersBlocks && peers.areBlocksCheaper(head.Height+1, height)
 	})
 	if len(heights) > 0 {
 		if target == 0 && !s.hasFailed && !peers.hasVerdict(ancestry.Ancestor) && !peers.hasVerdict(ancestry.Fork) {

@@ -3,6 +3,7 @@ package statesync
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -158,5 +159,31 @@ func TestProbeDuringStallIsCheap(t *testing.T) {
 	}
 	if !stalled.syncer.ProbePeers(t.Context(), Head{Height: 9}) {
 		t.Error("the probe found no peer ahead of height 9")
+	}
+}
+
+func TestSnapshotReplacesBlocksThatTheirHolderCannotSupply(t *testing.T) {
+	for _, failingMethod := range []string{methodHeaders, methodBlocks} {
+		for _, localHeight := range []uint64{10, 25} {
+			t.Run(fmt.Sprint(failingMethod, "/", localHeight), func(t *testing.T) {
+				network, c := newTestNetwork(t), newTestChain(50, 0)
+				holder := network.addPeer(c, 1, 50, 40)
+				network.addPeer(c, 30, 50, 40)
+				network.intercept = func(to *testPeer, method string, _ []byte) error {
+					if to == holder && method == failingMethod {
+						return errPeerDown
+					}
+					return nil
+				}
+				local := network.addPeer(c, 1, localHeight)
+				for range maxFailedBlockDownloads {
+					_, err := local.syncer.Sync(t.Context(), local)
+					require.ErrorIs(t, err, errPeerDown)
+				}
+				local.expectStep(c, StoredSnapshot, 40)
+				require.Zero(t, local.syncer.failedBlockDownloadCount)
+				local.expectStep(c, ImportedBlocks, 50)
+			})
+		}
 	}
 }
