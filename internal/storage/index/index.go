@@ -101,7 +101,7 @@ func Open(files vfs.FileSystem, directory string) (*Index, error) {
 	if x.database, err = pebble.Open(directory, x.options); err != nil {
 		return nil, fmt.Errorf("open the index in %s: %w", directory, err)
 	}
-	if err := cmp.Or(x.loadCoverage(), x.GetFailure()); err != nil {
+	if err := cmp.Or(x.checkSequenceNumbers(), x.loadCoverage(), x.GetFailure()); err != nil {
 		return nil, errors.Join(fmt.Errorf("read the index in %s: %w", directory, err), x.Close())
 	}
 	x.scheduler.startCompactions()
@@ -178,6 +178,20 @@ func (x *Index) useDatabase(use func() error) error {
 		return fmt.Errorf("the index in %s: %w", x.directory, err)
 	}
 	return nil
+}
+
+// checkSequenceNumbers verifies that every table is visible. Pebble takes a damaged record for the end of its MANIFEST, and
+// can then list tables without their last sequence number. Reads would omit their entries, and a compaction would panic.
+func (x *Index) checkSequenceNumbers() error {
+	snapshot := x.database.NewSnapshot()
+	nextNumber := x.database.Metrics().Snapshots.EarliestSeqNum
+	levels, err := x.database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			err = &storage.DamageError{Path: x.directory, Reason: fmt.Sprintf("table %s has sequence number %d, expected less than %d", table.FileNum, table.LargestSeqNum, nextNumber)}
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 func (x *Index) loadCoverage() error {

@@ -1,11 +1,13 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,4 +99,45 @@ func TestTableWithAFlippedFormatIsRefused(t *testing.T) {
 		_, err = Open(files, testDirectory)
 		require.Error(t, err, "bit %d", bit)
 	}
+}
+
+// Pebble takes a damaged record for the end of its MANIFEST, and the first record lists tables but no sequence number.
+func TestIndexWithADamagedManifestIsRefusedOrCanBeCompleted(t *testing.T) {
+	random, original := rand.New(rand.NewPCG(5, 1)), vfs.NewMemory()
+	m := buildModel(random, 4)
+	writeIndex(t, original, m.runs[:2])
+	writeIndex(t, original, m.runs[2:])
+	entries, err := original.ListFiles(testDirectory)
+	require.NoError(t, err)
+	var path string
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name, "MANIFEST") {
+			path = max(path, filepath.Join(testDirectory, entry.Name))
+		}
+	}
+	intact, err := vfs.ReadFile(original, path)
+	require.NoError(t, err)
+	completedCount := 0
+	for offset := 0; offset < len(intact); offset += 16 {
+		flipped := slices.Clone(intact)
+		flipped[offset] ^= 1 << random.IntN(8)
+		for _, replacement := range [][]byte{flipped, intact[:offset]} {
+			files := original.CutPower(random, 1)
+			require.NoError(t, vfs.WriteAtomically(files, path, replacement))
+			x, err := Open(files, testDirectory)
+			if err != nil {
+				continue
+			}
+			for _, run := range m.runs {
+				if !interval.Contains(x.ListRanges(), run.heights.First) {
+					require.NoError(t, x.AddRun(run))
+				}
+			}
+			require.NoError(t, x.database.Compact(t.Context(), coverageKey, bytes.Repeat([]byte{0xff}, 5), false))
+			m.checkIndex(t, random, x)
+			require.NoError(t, x.Close())
+			completedCount++
+		}
+	}
+	require.Positive(t, completedCount)
 }
