@@ -94,12 +94,8 @@ func (w *backfillWorker) fillGaps(ctx context.Context) error {
 		return nil
 	}
 	err := errors.Join(w.backfiller.CopyRequestedBlocks(ctx, w.canBackfill), w.backfiller.FillGaps(ctx, w.isArchive()))
-	isSkipped := false
-	quarantineErr := w.history.BackfillFromQuarantine(func() bool {
-		isSkipped = isSkipped || ctx.Err() != nil || !w.canBackfill()
-		return !isSkipped
-	})
-	w.hasReadQuarantine.Store(!isSkipped && !storage.IsDiskFull(quarantineErr))
+	isExhausted, quarantineErr := w.history.BackfillFromQuarantine(func() bool { return ctx.Err() == nil && w.canBackfill() })
+	w.hasReadQuarantine.Store(isExhausted)
 	return errors.Join(err, quarantineErr)
 }
 

@@ -116,7 +116,7 @@ func describeHandOver(step statesync.HandOverStep) string {
 		return `the drain waits until another archive node answers, or a member accepts that role; run 'snownet add --archive', ` +
 			`or give up the old history with "archive": false in this node's control file and without --archive`
 	case step.IsQuarantineNeeded:
-		return fmt.Sprintf("the drain waits until the node has restored the blocks of its quarantine, which needs %d MiB of free space", minArchiveBackfillBytes>>20)
+		return fmt.Sprintf("the drain waits until the node has restored the blocks of its quarantine, which needs %d MiB of free space and readable files", minArchiveBackfillBytes>>20)
 	case len(step.Pending) > 0:
 		return fmt.Sprintf("the drain waits until other nodes have copied heights %d to %d; if none can, start the archive nodes or run 'snownet add --archive'",
 			step.Pending[0].First, step.Pending[0].Last)

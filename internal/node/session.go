@@ -35,7 +35,7 @@ type session struct {
 	remoteHistory *statesync.RemoteHistory
 	pruner        *statesync.Pruner
 	handOver      *handOver
-	// hasReadQuarantine says that the last attempt to fill the history's gaps skipped no quarantined file.
+	// hasReadQuarantine says that the last attempt to fill the history's gaps left no block that the quarantine could still supply.
 	hasReadQuarantine atomic.Bool
 	// adoptedHeights is the operator's pending request to adopt stored blocks.
 	adoptedHeights atomic.Pointer[interval.Range]

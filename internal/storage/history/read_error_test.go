@@ -54,11 +54,17 @@ func (f flakyFile) ReadAt(data []byte, offset int64) (int, error) {
 	return f.File.ReadAt(data, offset)
 }
 
+func (a *tieredArchive) readQuarantine() (isExhausted bool) {
+	isExhausted, err := a.BackfillFromQuarantine(func() bool { return true })
+	require.NoError(a.t, err)
+	return isExhausted
+}
+
 // backfillFromQuarantine runs the indexer, the uploader and the backfill of a node without peers for a minute.
 func (a *tieredArchive) backfillFromQuarantine() {
 	for range 3 {
 		a.runUpdates(20 * time.Second)
-		require.NoError(a.t, a.BackfillFromQuarantine(func() bool { return true }))
+		a.readQuarantine()
 	}
 	a.runUpdates(time.Second)
 }
@@ -80,9 +86,63 @@ func TestTransientReadErrorLosesNoBlock(t *testing.T) {
 			require.Empty(t, a.ListRanges(), "an unreadable block is no copy")
 			a.blocks = extendPaymentChain(3, a.blocks, tieredHeight+1)
 			storetest.AppendBlocks(t, a.opened, a.blocks[tieredHeight+1:])
-			require.NoError(t, a.BackfillFromQuarantine(func() bool { return true }))
+			a.readQuarantine()
 			files.isFailing.Store(false)
 			a.backfillFromQuarantine()
+			a.requireWhole()
+		})
+	}
+}
+
+// closedQuarantineFiles fails each Open in the quarantine while openFails, and each listing of it while listingFails.
+type closedQuarantineFiles struct {
+	vfs.FileSystem
+	openFails, listingFails *atomic.Bool
+}
+
+func (f closedQuarantineFiles) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
+	if f.openFails.Load() && filepath.Base(filepath.Dir(path)) == "quarantine" {
+		return nil, syscall.EMFILE
+	}
+	return f.FileSystem.Open(path, mode)
+}
+
+func (f closedQuarantineFiles) ListFiles(directory string) ([]vfs.Entry, error) {
+	if f.listingFails.Load() && filepath.Base(directory) == "quarantine" {
+		return nil, syscall.EMFILE
+	}
+	return f.FileSystem.ListFiles(directory)
+}
+
+// A draining archive leaves once its quarantine is exhausted, or has no gap.
+func TestTransientErrorDoesNotExhaustTheQuarantine(t *testing.T) {
+	for _, operation := range []string{"open", "list", "read"} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true)
+			faults := map[string]*atomic.Bool{"open": {}, "list": {}, "read": {}}
+			a.restart(func() {
+				a.options.Files = closedQuarantineFiles{flakyFiles{a.options.Files, faults["read"], false}, faults["open"], faults["list"]}
+			})
+			faults["read"].Store(true)
+			for range a.Scrub(math.MaxInt64) {
+			}
+			require.NoError(t, a.Sync())
+			faults["read"].Store(false)
+			a.blocks = extendPaymentChain(3, a.blocks, tieredHeight+1)
+			storetest.AppendBlocks(t, a.opened, a.blocks[tieredHeight+1:])
+			faults[operation].Store(true)
+			for range 3 { // The second call skips the files, and the third reads them again.
+				isExhausted, _ := a.BackfillFromQuarantine(func() bool { return true })
+				require.False(t, isExhausted, operation)
+				require.NotEmpty(t, a.ListQuarantinedGaps(), operation)
+				time.Sleep(20 * time.Second)
+			}
+			time.Sleep(time.Minute)
+			isExhausted, _ := a.BackfillFromQuarantine(func() bool { return true })
+			require.Equal(t, operation == "read", isExhausted, "only a bad sector is final, not a failed %s", operation)
+			faults[operation].Store(false)
+			a.backfillFromQuarantine()
+			require.True(t, a.readQuarantine(), operation)
 			a.requireWhole()
 		})
 	}

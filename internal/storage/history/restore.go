@@ -20,6 +20,9 @@ import (
 // quarantineRetryInterval separates two reads of a quarantined file for the same gaps.
 const quarantineRetryInterval = 30 * time.Second
 
+// unreadableQuarantineTimeout is how long I/O errors in a quarantined file must last to count as a bad sector.
+const unreadableQuarantineTimeout = time.Minute
+
 // quarantinedFile is a segment or a stub in quarantine. It may hold the last copy of a block: a read error can be
 // transient, and the history of an abandoned branch begins with blocks of the accepted one.
 type quarantinedFile struct {
@@ -31,6 +34,22 @@ type quarantinedFile struct {
 	// The last read was at readAt, for the heights in readGaps.
 	readGaps []interval.Range
 	readAt   time.Time
+	// isExhausted says that the last read has restored every block of readGaps that the file can supply.
+	isExhausted bool
+	// isIncomplete says that the last read skipped pages. unreadableSince is the start of the first read with an I/O error.
+	isIncomplete    bool
+	unreadableSince time.Time
+}
+
+// recordRead sets isExhausted for a read that returned err. An error proves nothing about the file, unless it is a lasting I/O error.
+func (f *quarantinedFile) recordRead(err error) {
+	f.isExhausted = err == nil || storage.IsDamage(err)
+	if storage.IsUnreadable(err) || err == nil && f.isIncomplete {
+		f.unreadableSince = cmp.Or(f.unreadableSince, f.readAt)
+		f.isExhausted = f.readAt.Sub(f.unreadableSince) >= unreadableQuarantineTimeout
+	} else if storage.IsDiskFull(err) {
+		f.readGaps = nil // The file is not at fault, so the next call reads it again.
+	}
 }
 
 // listQuarantined returns the files in the quarantine, and those that stayed on the history's own file system, highest first.
@@ -67,7 +86,10 @@ func (h *History) RestoreQuarantined(maxHeight uint64) error {
 // ListQuarantinedGaps returns the heights of ListBackfillRanges that a quarantined file may hold, in ascending order.
 func (h *History) ListQuarantinedGaps() []interval.Range {
 	var heights []interval.Range
-	sources, _ := h.listQuarantined() // An unreadable quarantine restores nothing.
+	sources, err := h.listQuarantined()
+	if err != nil {
+		heights = append(heights, interval.All)
+	}
 	for _, source := range sources {
 		heights = append(heights, source.heights)
 	}
@@ -75,14 +97,16 @@ func (h *History) ListQuarantinedGaps() []interval.Range {
 }
 
 // BackfillFromQuarantine fills ListBackfillRanges with the proven blocks of quarantined files, while canContinue
-// returns true. It changes none of those files. Only one call may run at a time.
-func (h *History) BackfillFromQuarantine(canContinue func() bool) error {
+// returns true. It changes none of those files. isExhausted says that they can supply no further block.
+// Only one call may run at a time.
+func (h *History) BackfillFromQuarantine(canContinue func() bool) (isExhausted bool, err error) {
 	gaps := h.ListBackfillRanges()
 	if len(gaps) == 0 || h.GetAccumulator() == nil {
 		h.quarantinedFiles = nil
-		return nil
+		return len(gaps) == 0, nil
 	}
 	sources, err := h.listQuarantined()
+	isExhausted = err == nil
 	previous := h.quarantinedFiles
 	h.quarantinedFiles = map[string]*quarantinedFile{}
 	for _, listed := range sources {
@@ -94,13 +118,12 @@ func (h *History) BackfillFromQuarantine(canContinue func() bool) error {
 		if len(missing) > 0 && !isRepeated && canContinue() {
 			source.readGaps, source.readAt = missing, time.Now()
 			restoreErr := h.restoreFile(source, missing)
-			if err = errors.Join(err, restoreErr); storage.IsDiskFull(restoreErr) {
-				source.readGaps = nil // The file is not at fault, so the next call reads it again.
-			}
-			gaps = h.ListBackfillRanges()
+			source.recordRead(restoreErr)
+			err, gaps = errors.Join(err, restoreErr), h.ListBackfillRanges()
 		}
+		isExhausted = isExhausted && (len(missing) == 0 || source.isExhausted && slices.Equal(missing, source.readGaps))
 	}
-	return err
+	return isExhausted, err
 }
 
 // restoreFile stores the proven blocks of source within gaps.
@@ -126,7 +149,7 @@ func (h *History) restoreFile(source *quarantinedFile, gaps []interval.Range) er
 			}
 		}
 	}
-	if isComplete {
+	if source.isIncomplete = !isComplete; isComplete {
 		source.heights = heights
 	}
 	return h.restoreBlocks(h.selectAncestors(missing))
