@@ -21,7 +21,7 @@ func (l *Local) assignAddresses(current *record, config *nodeconfig.Config, call
 	config.AdvertiseHost = advertiseHost
 	config.PeerAddress, config.APIAddress = formatAddress(l.options.BindHost, current.PeerPort), formatAddress(l.options.BindHost, current.PeerPort+1)
 	scheme := "http"
-	if own, err := l.Credential.Read(); err == nil { // Otherwise the node exits, and names the cause.
+	if own, err := l.readNodeCredential(); err == nil { // Otherwise the node exits, and names the cause.
 		scheme = own.GetAPIScheme()
 	}
 	current.PeerAddress, current.APIURL = formatAddress(advertiseHost, current.PeerPort), scheme+"://"+formatAddress(advertiseHost, current.PeerPort+1)

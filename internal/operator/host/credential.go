@@ -15,9 +15,22 @@ const missedHostsFileName = "missed-hosts.json"
 
 var errTLSIsDropped = errors.New("the node has run with TLS, and the host's new credential lacks it: run the owner's 'snownet down' and 'snownet up'")
 
+// readNodeCredential returns the credential with which a node would start. If an older file has replaced the one that the
+// agent uses, it first stores that one as an update, so that the nodes have the policy which the agent reports.
+func (l *Local) readNodeCredential() (*credential.Credential, error) {
+	latest, _ := l.Credential.ReadLatest() // Read returns the error of an unreadable file.
+	stored, err := l.Credential.Read()
+	if err != nil || latest == nil || !latest.IsNewer(stored) || l.options.CredentialUpdateFile == "" {
+		return stored, err
+	} else if err := l.WriteCredentialUpdate(latest); err != nil {
+		return stored, nil // The caller judges the older policy.
+	}
+	return l.Credential.Read()
+}
+
 // checkTLSIsKept fails if a policy from 'snownet init' would open the API of a node that has required TLS.
 func (l *Local) checkTLSIsKept(current *record) error {
-	if own, err := l.Credential.Read(); err == nil && own.GetVersion() == 1 && !own.UsesAPITLS() && (inventory.Node{APIURL: current.APIURL}).UsesAPITLS() {
+	if own, err := l.readNodeCredential(); err == nil && own.GetVersion() == 1 && !own.UsesAPITLS() && (inventory.Node{APIURL: current.APIURL}).UsesAPITLS() {
 		return errTLSIsDropped
 	}
 	return nil
@@ -53,7 +66,7 @@ func (l *Local) ReadMissedHosts() []string {
 
 // summarizePolicy returns nil if the host has no usable credential.
 func (l *Local) summarizePolicy() *credential.Summary {
-	if own, _ := l.Credential.ReadLatest(); own != nil { // The nodes log the error.
+	if own, err := l.readNodeCredential(); err == nil { // The nodes log the error.
 		return new(own.Summarize())
 	}
 	return nil

@@ -112,6 +112,16 @@ func TestHostKeepsNoCertificateThatItHasReplaced(t *testing.T) {
 }
 
 func TestIssuedOperatorAddsNodesOnlyToCurrentHosts(t *testing.T) {
+	runAdditionToOutdatedHost(t, true)
+}
+
+func TestAgentGivesItsNodesThePolicyThatAnOlderFileHasReplaced(t *testing.T) {
+	runAdditionToOutdatedHost(t, false)
+}
+
+// runAdditionToOutdatedHost installs an outdated credential on a host whose agent has the current one, and with
+// restartsAgent makes the agent lose that.
+func runAdditionToOutdatedHost(t *testing.T, restartsAgent bool) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		a.switchTLS(false)
 		outdatedPath := a.issueCredential(a.owners[0], "host", a.drawName())
@@ -120,8 +130,10 @@ func TestIssuedOperatorAddsNodesOnlyToCurrentHosts(t *testing.T) {
 		a.requireCommand(a.owners[0], "credential", "revoke", revokedName)
 		a.recordRevocation(revokedName)
 		outdated := a.addHostToSite(a.random, "site0")
-		a.installCredential(outdated, outdatedPath)
 		a.sleep(time.Second)
+		if a.installCredential(outdated, outdatedPath); restartsAgent {
+			a.turnOff(outdated)()
+		}
 		a.requireCommand(a.operator, "up", "--hosts", a.writeHostsFile(a.operator))
 		a.requireCommand(a.operator, "add", "--count=3", "--timeout=60s")
 		if counts := []int{a.countNodesOn(a.revokedHosts[revokedName]), a.countNodesOn(outdated)}; !slices.Equal(counts, []int{0, 1}) {

@@ -18,7 +18,9 @@ import (
 
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/httpclient"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/transport/virtual"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/verify/system/machine"
 )
 
@@ -111,7 +113,7 @@ func (a *accessWorld) issueClient(owner *computer) (name string) {
 func (a *accessWorld) installCredential(host *computer, path string) {
 	encoded, err := os.ReadFile(path)
 	a.requireSuccess(err)
-	a.requireSuccess(host.ChangeDisk(func() error { return os.WriteFile(filepath.Join(host.Root, "credential.pem"), encoded, 0o600) }))
+	a.requireSuccess(host.ChangeDisk(func() error { return statefile.Write(vfs.OS{}, filepath.Join(host.Root, "credential.pem"), encoded) }))
 }
 
 func (a *accessWorld) readHostCredential(host *computer) (own *credential.Credential) {
