@@ -47,6 +47,13 @@ func (e *Executor) PrepareStoreRemoval(ctx context.Context, names, keptURLs, des
 	if err != nil {
 		return err
 	}
+	// Only its host knows the stores of an archive that reports none.
+	silent := observed.Filter(func(status inventory.NodeStatus) bool {
+		return slices.Contains(names, status.Name) && status.Archive && !status.HasHistoryReport()
+	})
+	if err := e.ConfigureNodes(ctx, inventory.ListNames(silent), host.ConfigChange{AllowedStoreURLs: slices.Concat(keptURLs, destroyedURLs)}); err != nil {
+		return err
+	}
 	observed.Nodes = observed.Filter(func(status inventory.NodeStatus) bool {
 		return slices.Contains(names, status.Name) && len(plan.ListRemovedStores(status, keptURLs, destroyedURLs)) > 0
 	})

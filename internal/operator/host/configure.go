@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/nodeconfig"
@@ -16,11 +18,13 @@ type ConfigChange struct {
 	Verify         chain.Verification  `json:"verify,omitempty"`
 	RetentionBytes int64               `json:"retention_bytes"`
 	HistoryStores  history.StoreConfig `json:"history_stores,omitzero"`
+	// AllowedStoreURLs, unless it is empty, is a precondition: the node must have no other history store.
+	AllowedStoreURLs []string `json:"allowed_store_urls,omitempty"`
 }
 
-// IsEmpty reports whether c changes nothing.
+// IsEmpty reports whether c changes and checks nothing.
 func (c ConfigChange) IsEmpty() bool {
-	return c.Verify == "" && c.RetentionBytes == 0 && len(c.HistoryStores.URLs) == 0
+	return c.Verify == "" && c.RetentionBytes == 0 && len(c.HistoryStores.URLs)+len(c.AllowedStoreURLs) == 0
 }
 
 // ConfigureRequest is the argument of ConfigureTask.
@@ -38,6 +42,11 @@ func configureNodes(ctx context.Context, local *Local, request ConfigureRequest)
 			config, err := statefile.ReadJSON[nodeconfig.Config](current.getPath(configFileName))
 			if err != nil {
 				return err
+			}
+			for _, url := range config.HistoryStores {
+				if len(request.AllowedStoreURLs) > 0 && !slices.Contains(request.AllowedStoreURLs, url) {
+					return fmt.Errorf("%s may hold the only copy of some blocks: start the archive node %s. If the store is gone for good, name it with --destroyed-store", url, name)
+				}
 			}
 			config.Verify = cmp.Or(request.Verify, config.Verify)
 			config.RetentionBytes = cmp.Or(request.RetentionBytes, config.RetentionBytes)

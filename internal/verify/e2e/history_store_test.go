@@ -365,3 +365,17 @@ func TestNoCommandMarksTheBareMountPointOfAnUpgradedNetwork(t *testing.T) {
 	n.runCommand("restart --all --history-store %s --durable-store", directory)
 	require.NoError(t, os.Remove(directory), "the mount point is not empty")
 }
+
+// After an interrupted removal, only the archive's own configuration names the removed store.
+func TestStoreIsNotRemovedFromAStoppedArchive(t *testing.T) {
+	removed, kept := t.TempDir(), t.TempDir()
+	n := startNetwork(t, 4, "--history-store", kept, "--durable-store")
+	n.runCommand("fault kill n0")
+	configPath := filepath.Join(n.directory, "nodes", "n0", "node.json")
+	config, err := statefile.ReadJSON[nodeconfig.Config](configPath)
+	require.NoError(t, err)
+	config.HistoryStores = append(config.HistoryStores, "file://"+removed)
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, configPath, config))
+	n.startCommand("restart --all --history-store %s --durable-store", kept).expectExit(1, removed+" may hold the only copy of some blocks: start the archive node n0")
+	n.runCommand("restart --all --history-store %s --durable-store --destroyed-store %s", kept, removed)
+}
