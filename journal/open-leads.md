@@ -10,3 +10,5 @@ Models that tested the system saw these once, or found them by reading. None has
 - Seen in the [promise check](promise-check.md), on saturated cores: a stream of an archive node's whole chain timed out after 100 s. It is not traced.
 - Seen once at a load average of 187: when one node could not receive large packets, most transfers took over 2 s, and up to 16 s. It was not repeated on an idle machine.
 - Seen once, in system seed 632: after a stopped network was restarted on a faulty release, a second directory's rollback needed `--force`. By reading, `classifyReleaseChange` forgets the first release unless it was added strictly before the quorum's.
+- Seen once, in system seed 43908: a resync failed while its host was down, so its announcement was not withdrawn. For its 3 minutes the node counted as down, and a `restart` beside another fault timed out. `withdrawAnnouncement` forgets the entry after a failure.
+- Seen once, in system seed 43934: one directory drained a node whose host was cut off. It ran again after the heal, and the other directory's `up` kept it. The first then refused a rolling restart, and advised another `drain`.

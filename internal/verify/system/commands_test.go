@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -434,6 +435,14 @@ func (w *world) removeHost(random *rand.Rand, host *computer) {
 			return fmt.Errorf("%v remain", paths)
 		}
 		return nil
+	}
+	planned.handleExit = func(finished *command) {
+		// The remedy for the known issue host-removal-not-published.
+		if strings.Contains(finished.stderr.String(), "registry was not stored") {
+			w.changeEpisode(func(e *episodeState) {
+				e.unfinishedCommands = append(e.unfinishedCommands, func() { w.startCommand(planned.operator, "up", "--timeout=30s").wait() })
+			})
+		}
 	}
 	forgetHost := func() {
 		host.isListed.Store(false)
