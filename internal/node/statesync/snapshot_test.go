@@ -16,8 +16,13 @@ func copyWithSnapshotByte(c *testChain, index int, value byte) *testChain {
 	return &testChain{blocks: c.blocks, snapshots: map[uint64][]byte{20: data}}
 }
 
+// It counts requests, so it needs the fake clock: in real time, a busy machine adds hedged ones.
 func TestUnusableSnapshotOfMostPeersIsPassedOver(t *testing.T) {
-	network, c := newTestNetwork(t), newTestChain(30, 0)
+	runOnFakeClock(t, checkUnusableSnapshotIsPassedOver)
+}
+
+func checkUnusableSnapshotIsPassedOver(t *testing.T, network *testNetwork) {
+	c := newTestChain(30, 0)
 	unknownFormat, wrongState, otherFormat := copyWithSnapshotByte(c, 0, 2), copyWithSnapshotByte(c, 1, ^c.snapshots[20][1]), copyWithSnapshotByte(c, 0, 1)
 	for _, offered := range []*testChain{unknownFormat, unknownFormat, wrongState, wrongState} {
 		network.addPeer(offered, 15, 30, 20)
