@@ -75,6 +75,8 @@ type recoverer struct {
 	report       *Report
 	// unrecordedNames are the nodes that lack the record of the new epoch, or keep a release that may ignore it.
 	unrecordedNames []string
+	// storeCopyTarget is the node that has got the blocks of the history stores, after the operator's confirmation.
+	storeCopyTarget string
 
 	// answeredHosts has the address of each host that has answered during this recovery.
 	answeredHosts []string
@@ -249,18 +251,25 @@ func (r *recoverer) listValidators() []Node {
 	return nodes
 }
 
+func (r *recoverer) listReachableMembers() []inventory.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(r.members), func(node inventory.NodeStatus) bool { return node.HostUnreachable })
+}
+
+func (r *recoverer) buildPlanInput() PlanInput {
+	return PlanInput{Branch: r.branch, Nodes: r.listValidators(), Drained: r.drained, AnnouncedEpoch: r.guard.recorded.Epoch, Force: r.options.Force, Now: time.Now()}
+}
+
 func (r *recoverer) buildPlan(ctx context.Context) (err error) {
 	if len(r.nodes) == 0 {
 		return ErrNoSurvivors
 	}
-	nodes := r.listValidators()
-	input := PlanInput{Branch: r.branch, Nodes: nodes, Drained: r.drained, AnnouncedEpoch: r.guard.recorded.Epoch, Force: r.options.Force, Now: time.Now()}
+	input := r.buildPlanInput()
 	if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, input); err != nil {
 		return err
 	}
 	for _, member := range slices.Concat(r.report.rosters...) {
 		isMember := func(node Node) bool { return node.Name == member.Name }
-		if r.report.Unreadable[member.Name] == "" && !slices.ContainsFunc(nodes, isMember) && !slices.ContainsFunc(r.drained, isMember) {
+		if r.report.Unreadable[member.Name] == "" && !slices.ContainsFunc(input.Nodes, isMember) && !slices.ContainsFunc(r.drained, isMember) {
 			r.report.Unreadable[member.Name] = "no host of this network holds its disk"
 		}
 	}
@@ -284,7 +293,7 @@ func (r *recoverer) checkNoDiskIsUnread() error {
 // applyPlan asks before a new epoch, and writes the Plan to the hosts and the survivors.
 func (r *recoverer) applyPlan(ctx context.Context) error {
 	plan := r.report.Plan
-	reachable := slices.DeleteFunc(slices.Clone(r.members), func(node inventory.NodeStatus) bool { return node.HostUnreachable })
+	reachable := r.listReachableMembers()
 	moved := listNodesToMove(reachable, r.releases, r.release, plan.StartsEpoch)
 	r.report.Moved = inventory.ListNames(moved)
 	if plan.StartsEpoch {
@@ -335,6 +344,9 @@ func (r *recoverer) checkRunningNodes(ctx context.Context) error {
 	if err := cmp.Or(r.checkNoSurveyWasInterrupted(), r.guard.checkPlan(r.report.Plan), r.guard.checkDestroyedCannotVote(r.report.Plan, r.listUnwritableDestroyed(ctx)),
 		r.checkNoNodeIsAhead(), r.guard.checkUnmanagedAnswer(r.report.Plan), r.guard.checkNoCopyIsUnread(r.report.Plan, slices.Concat(r.listValidators(), r.drained)),
 		r.checkSnapshotIsTrusted()); err != nil {
+		if r.storeCopyTarget != "" {
+			return fmt.Errorf("%w\nNo epoch was started, but %s keeps the confirmed blocks of the history stores", err, r.storeCopyTarget)
+		}
 		return fmt.Errorf("%w\nNo chain was changed, and 'snownet up' starts the other nodes again", err)
 	}
 	return nil
@@ -358,8 +370,9 @@ func (r *recoverer) checkNoSurveyWasInterrupted() error {
 }
 
 // confirmEpoch checks the running nodes before the operator's answer and, since that may take long, after it.
+// It does not ask again after a copy from the history stores, which a refusal could not undo.
 func (r *recoverer) confirmEpoch(ctx context.Context) error {
-	if err := r.checkRunningNodes(ctx); err != nil {
+	if err := r.checkRunningNodes(ctx); err != nil || r.storeCopyTarget != "" {
 		return err
 	}
 	askedAt := time.Now()

@@ -120,6 +120,8 @@ type PlanInput struct {
 	AnnouncedEpoch uint32
 	Force          bool
 	Now            time.Time
+	// hasStoredBlocks lets empty nodes be the survivors, since a history store has their chain.
+	hasStoredBlocks bool
 }
 
 // BuildPlan decides how to continue input.Branch. It starts an epoch only if some roster lacks a quorum of intact
@@ -138,7 +140,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, in
 	if plan.blocks, err = chain.DecodeBlocks(recentBlocks); err != nil {
 		return nil, err
 	}
-	plan.isFromGenesis = input.Force && !slices.ContainsFunc(slices.Concat(nodes, drained), func(node Node) bool { return !node.isEmpty() || node.StoredHeight > 0 })
+	plan.isFromGenesis = input.hasStoredBlocks || input.Force && !slices.ContainsFunc(slices.Concat(nodes, drained), func(node Node) bool { return !node.isEmpty() || node.StoredHeight > 0 })
 	for _, node := range slices.Concat(input.Nodes, drained) {
 		plan.knownEpoch = max(plan.knownEpoch, node.Epoch, node.KnownEpoch)
 	}

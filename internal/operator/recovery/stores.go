@@ -11,6 +11,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/objectstore"
@@ -139,17 +140,18 @@ func copyStoredBranch(ctx context.Context, disks Disks, name string, tip *stored
 			batch, request.Extension, size = append(batch, block), append(request.Extension, LockedBlock{Encoded: block.Bytes()}), size+len(block.Bytes())
 		}
 		verified, err := disks.ComputeTip(ctx, name, request)
-		if err == nil {
+		isBatchValid := verified.ValidCount == len(batch)
+		if err == nil && !isBatchValid && batch[verified.ValidCount].Parent != keepID {
+			return fmt.Errorf("refused, because the release finds a block in the history stores invalid (%s): pass another --release, or --keep %s to drop that block and all later ones",
+				verified.InvalidReason, batch[verified.ValidCount].Parent)
+		} else if err == nil {
 			err = disks.AcceptBlocks(ctx, name, batch[:verified.ValidCount])
 		}
 		if err != nil {
 			return fmt.Errorf("copy the blocks of the history stores to %s: %w", name, err)
-		} else if verified.ValidCount == len(batch) {
-			continue
-		} else if lastID := batch[verified.ValidCount].Parent; lastID != keepID {
-			return fmt.Errorf("refused, because the release finds a block in the history stores invalid (%s): pass another --release, or --keep %s to drop that block and all later ones", verified.InvalidReason, lastID)
+		} else if !isBatchValid {
+			break
 		}
-		return nil
 	}
 	return nil
 }
@@ -234,14 +236,31 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	if err != nil || tip.parent == nil {
 		return false, err
 	}
-	if plan != nil && !r.options.Keep.IsZero() { // The copy ends the choice between the branches.
-		r.network.ReportProgress("the history stores extend the following plan to height %d (%s), and no other branch can be kept afterwards", tip.Height, tip.BlockID)
-		if err := r.confirmEpoch(ctx); err != nil {
-			return false, err
-		}
+	if err := r.confirmStoredBranch(ctx, tip); err != nil {
+		return false, err
 	}
 	r.network.ReportProgress("copying blocks %d to %d from the history stores to %s", source.Height+1, tip.Height, source.Name)
+	r.storeCopyTarget = source.Name
 	return true, copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep)
+}
+
+// confirmStoredBranch runs the guard and the prompt for the chain that ends at tip. A store's blocks may be those of a
+// copied network, and a disk that has accepted them spreads them, so no disk gets one before both have passed.
+func (r *recoverer) confirmStoredBranch(ctx context.Context, tip *storedBlock) (err error) {
+	if r.report.Plan == nil {
+		input := r.buildPlanInput()
+		input.hasStoredBlocks = true
+		if r.report.Plan, err = BuildPlan(ctx, r.disks, r.genesis.Parameters, input); err != nil {
+			return err
+		}
+	}
+	plan := r.report.Plan // planRecovery replaces it after the copy.
+	plan.SurvivingHeight, plan.Height = tip.Height, max(plan.Height, tip.Height+1)
+	plan.LockedBlockCount = int(plan.Height - 1 - tip.Height)
+	r.report.Moved = inventory.ListNames(listNodesToMove(r.listReachableMembers(), r.releases, r.release, true))
+	r.network.ReportProgress("the history stores extend the chain of %s to height %d (%s), and no other branch can be kept afterwards. "+
+		"A node that is then over %d blocks behind rejoins later", plan.Source, tip.Height, tip.BlockID, maxSurvivorLag)
+	return r.confirmEpoch(ctx)
 }
 
 // surveyKeptBranch is surveyBranch. If only a store has the block of Options.Keep, it selects the branch that leads to that block.

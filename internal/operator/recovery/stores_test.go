@@ -54,10 +54,11 @@ func TestStoredBlockWithAForgedTransferIsNeverAccepted(t *testing.T) {
 	forged, err := n.states[6].Clone().Apply(n.buildBlockWith(7, chain.Transfer{Payment: chain.Payment{To: 1, Amount: 1, Nonce: 7}}))
 	require.NoError(t, err)
 	object := newStoredObject(n.blocks[6], forged)
-	_, err = n.copyFromObjects(object)
+	height, err := n.copyFromObjects(object)
+	require.EqualValues(t, 5, height, "the refused copy has changed the disk")
 	require.ErrorContains(t, err, "--keep "+n.blocks[6].ID.String())
 	n.keepID = n.blocks[6].ID
-	height, err := n.copyFromObjects(object)
+	height, err = n.copyFromObjects(object)
 	require.NoError(t, err)
 	require.EqualValues(t, 6, height)
 }
