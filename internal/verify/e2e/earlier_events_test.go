@@ -17,6 +17,7 @@ import (
 
 func TestAuditFailsAfterARecoveryThatDroppedAnAnsweredTransfer(t *testing.T) {
 	n := startNetwork(t, 5, shortSchedule)
+	n.waitForBlocks("n4", 1) // An empty disk is no survivor.
 	n.runCommand("fault kill n4")
 	n.runCommand("transfer --from 0 --to 1 --amount 1")
 	n.runCommand("transfer --from 0 --to 1 --amount 2")
