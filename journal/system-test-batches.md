@@ -1,0 +1,96 @@
+# Batches of the system test
+
+The goal was 3,000 runs of `TestSeeds` without a failure, half of them on new seeds, and 300 with repeated faults of the proposer. **Only the second was reached.**
+The product changed between the batches. Since [the takeover fixes](takeovers-in-small-rosters.md), 16 of 8,117 runs failed, and 4,407 of the runs had new seeds. None failed for a late transfer, and the slowest took 0.97 s.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 202, 106 | [The test counted nodes as up](bugs/bug-system-test-counts-nodes-as-up.md) | Corrected |
+| 10430, 20100, 20239 | [An outdated survey](bugs/bug-read-trusts-stale-survey.md) | Fixed |
+| 20116, 20353 | A resync restored a quarantined log | Fixed |
+| 40194, 40616 | [A drained archive node](bugs/bug-drain-counts-drained-archive.md), and [a copy with linked marks](bugs/bug-copy-takes-linked-marks.md) | Fixed |
+| 680 | [`recover` ignored a `down`](bugs/bug-recover-ignores-concurrent-down.md) | Fixed |
+| 40351, 40739 | The remedies did not follow an error's advice | Corrected |
+| 99, 632, 41754, 41875, 41948, 42227 | [Errors of the test](bugs/bug-system-test-model-errors.md) | Corrected; one is also a limit of the product |
+| 353, 43846 | [An unpublished host removal](bugs/bug-host-removal-not-published.md) | Open; the seeds apply its remedy |
+| 43908, 43934, and 21 with only `remove-host` | [Open leads](open-leads.md) | Open |
+
+## On the main branch
+
+Seeds 601 to 700, and every fifth from 40001 on, use the default verification.
+
+| Commit | Seeds | Runs | Failed | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| 196ed3be | 40001–40300 | 300 | 40194 | 0.68 s |
+| 196ed3be | 1–140 | 140 |  | 0.70 s |
+| af81f3d4 | 40301–40600 | 300 | 40351 | 0.70 s |
+| 61e2e8be | 141–280 | 140 |  | 0.70 s |
+| d3e8b42d | 281–420 | 140 |  | 0.76 s |
+| d3e8b42d | 40601–40900 | 300 | 40616, 40739 | 0.81 s |
+| bd7410e8 | 421–560 | 140 |  | 0.70 s |
+| 5ec5d840 | 40901–41200 | 300 |  | 0.79 s |
+| 30fabf96 | 561–700 | 140 |  | 0.58 s |
+| 30fabf96 | 41201–41500 | 300 |  | 0.94 s |
+| 06c7cd42 | 1–140 | 140 |  | 0.56 s |
+| 93efc43b | proposer faults | 300 |  | 1.05 s |
+| 04377d64 | 141–280 | 140 |  | 0.66 s |
+| 04377d64 | 41501–41800 | 300 | 41754 | 0.77 s |
+| 164a7114 | 41801–42100 | 300 | 41875, 41948 | 0.69 s |
+| 7327336d | 281–420 | 140 |  | 0.64 s |
+| 1a3b7e5a | 421–560 | 140 |  | 0.68 s |
+| 1a3b7e5a | 42101–42400 | 300 | 42227 | 0.93 s |
+| a41f4d1c | 561–700 | 140 | 680 | 0.58 s |
+| d4ef6cfd | 42401–42700 | 300 |  | 0.73 s |
+| 57c53d26 | 1–140 | 140 |  | 0.56 s |
+| f4f66df9 | 42701–43000 | 300 |  | 0.88 s |
+| e7bd4f10 | 141–280 | 140 |  | 0.67 s |
+| e7bd4f10 | 43001–43300 | 300 |  | 0.96 s |
+| eff99a22 | 281–420 | 140 |  | 0.57 s |
+| feade3d8 | 421–560 | 140 |  | 0.65 s |
+| 17d5968b | 351–525 | 175 |  | 0.85 s |
+| d8134443 | 43301–43600 | 300 |  | 0.86 s |
+| a135420e | 561–700 | 140 |  | 0.49 s |
+| e8a75861 | 526–700 | 175 | 632 | 0.72 s |
+| e8a75861 | 43601–43900 | 300 | 43846 | 0.71 s |
+| cc79ebca | 1–140 | 140 |  | 0.72 s |
+| cc79ebca | 1–175 | 175 | 99 | 0.74 s |
+| eec85793 | 141–280 | 140 |  | 0.62 s |
+| eec85793 | 176–350 | 175 |  | 0.73 s |
+| eec85793 | 43901–44200 | 300 | 43908, 43934 | 0.67 s |
+| 4feca2eb | 281–420 | 140 | 353 | 0.76 s |
+| 08a9d5f9 | 351–525 | 175 | 353 | 0.97 s |
+| 08a9d5f9 | 44201–44407 | 207 |  | 0.72 s |
+| 997b3f80 | 526–700 | 175 |  | 0.62 s |
+| 997b3f80 | 1–140 | 140 |  | 0.62 s |
+
+## Before the fixes, and while testing them
+
+A first batch of seeds 401 to 600 at 99ba087f printed no failure, but its count and its slowest transfer were lost.
+
+| Commit | Seeds | Runs | Failed | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| 3b11aef3 | proposer faults | 40 |  | 1.80 s |
+| 3b11aef3 | 10001–10700 | 700 | 10430 | 1.67 s |
+| uncommitted | proposer faults | 80 |  | 1.01 s |
+| 3b11aef3 | 202 | 60 | 202 | 29.95 s |
+| 3b11aef3 | `start-by-hand` | 110 | 106 | 6.90 s |
+| 3b11aef3 | `declare-destroyed` | 120 |  | 0.95 s |
+| uncommitted | 20100, 20116, 20239 | 12 | 20116 (4 times), 20239 (2 times) | 0.17 s |
+| uncommitted | 20116, 20239 | 12 |  | 0.24 s |
+| uncommitted | 1–400, 20001–20400 | 800 | 20100, 20116, 20239, 20353 | 0.71 s |
+| uncommitted | 401–700, 30001–30400 | 700 |  | 0.92 s |
+| uncommitted | `work-beside-fault` | 150 |  | 0.38 s |
+| uncommitted | 40351, 201351 | 8 |  | 0.12 s |
+| uncommitted | repetitions and single actions | 66 | 40739 (3 times) | 0.34 s |
+| uncommitted | 40739 | 3 |  | 0.44 s |
+| not recorded | 41875 | 6 |  | 0.09 s |
+| uncommitted | 42227 | 4 |  | 0.13 s |
+| uncommitted | 42227 | 4 | 42227 | 0.09 s |
+| uncommitted | 202, 1045, 10430, 20100, 20239, 41754, 41948 | 21 |  | 0.26 s |
+| uncommitted | 680 and concurrent commands | 66 |  | 0.48 s |
+| uncommitted | 142 and moved hosts | 36 |  | 0.51 s |
+| e8a75861 | 632 | 6 |  | 0.21 s |
+| uncommitted | 632 and faulty releases | 24 |  | 0.35 s |
+| uncommitted | 99 | 12 |  | 0.15 s |
+| uncommitted | 353 | 6 |  | 0.49 s |
+| uncommitted | 43846 and `remove-host` | 41 | 21 | 0.52 s |
