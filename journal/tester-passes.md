@@ -13,3 +13,4 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 2 | Commands for the whole network | Six, of which five gave two chains after `down --delete` and `restore` | A rollback and a recovery under load, 12 canceled restores, and two operators' random commands |
 | 2 | Access | Eight, in revocations and TLS | 145 random steps of two owners. P3 across four rotations and four revocations at 1,000 transfers/s |
 | 2 | A node's disk | Four: a drain with unread last copies, [a late restart](bugs/bug-slow-witness.md), a node that refused every snapshot, and a crash on a damaged index | 40 disk faults beside release 4, 102 flipped bits, and three tiered restores |
+| 3 | The second fixes of stores, the cold start and the verdicts | [A refused `recover` had copied blocks](bugs/bug-refused-recovery-copied-stored-blocks.md), [a stopped archive lost a store](bugs/bug-store-removed-from-stopped-archive.md), and [a pruned fee failed](bugs/bug-pruned-fee-fails-correct-release.md) | 48 races of `down` and `recover`, and 16 activations of a fee |

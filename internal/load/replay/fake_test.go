@@ -291,6 +291,7 @@ func (n *fakeNode) GetStatus() client.Status {
 	return client.Status{
 		Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height, Bottleneck: n.bottleneck, Epoch: new(n.epoch),
 		ChainView: client.ChainView{Position: client.Position{Height: n.height, BlockID: n.headID.String(), Epoch: n.epoch}},
+		Rules:     &client.RuleStatus{InForce: uint8(n.ruleVersion)},
 	}
 }
 

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -51,4 +52,20 @@ func TestFeeExplainsNoAnswerBeforeItsActivationAndNoOtherRejection(t *testing.T)
 	recordRejection(1, activationHeight-1, client.ReasonInsufficientFunds)
 	require.EqualValues(t, 2, tracked.explainFees(func(height uint64) bool { return height >= activationHeight }))
 	require.Equal(t, []suspicionKey{{1, true}, {0, false}}, tracked.listSuspicionKeys())
+}
+
+func TestStatusGivesTheRuleVersionOfAnUnreadableBlock(t *testing.T) {
+	t.Parallel()
+	for _, ruleVersion := range []chain.RuleVersion{chain.Rules2, chain.Rules2 + 1} {
+		network := startFakeNetwork(t, 1, 20, 1000)
+		network.mutex.Lock()
+		network.ruleVersion = ruleVersion
+		network.mutex.Unlock()
+		r := &run{ledger: openLedger(t, network)}
+		_, err := r.ledger.OpenReader(t.Context())
+		require.NoError(t, err)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.Equal(t, ruleVersion > chain.Rules2, r.hasOwnRules(ended, 1))
+	}
 }

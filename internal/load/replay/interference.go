@@ -92,12 +92,14 @@ func (t *tracker) convertSuspicions() {
 	clear(t.suspicions)
 }
 
-// hasOwnRules reports whether the block at height is known to have a rule version above chain.Rules2.
+// hasOwnRules reports whether the block at height has a rule version above chain.Rules2. If it cannot be read, the nodes' status decides.
 func (r *run) hasOwnRules(ctx context.Context, height uint64) bool {
-	for block := range r.ledger.StreamBlocks(ctx, height, height) { // An error comes with an empty block.
-		return block.RuleVersion > uint8(chain.Rules2)
+	for block, err := range r.ledger.StreamBlocks(ctx, height, height) {
+		if err == nil {
+			return block.RuleVersion > uint8(chain.Rules2)
+		}
 	}
-	return false
+	return r.ledger.HasSeenOwnRules()
 }
 
 // resolveSuspicions searches the blocks of the run for fees and for other clients' transfers.
