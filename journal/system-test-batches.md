@@ -1,7 +1,7 @@
 # Batches of the system test
 
 The goal was 3,000 runs of `TestSeeds` without a failure, half of them on new seeds, and 300 with repeated faults of the proposer. **Only the second was reached.**
-The product changed between the batches. Since [the takeover fixes](takeovers-in-small-rosters.md), 16 of 8,117 runs failed, and 4,407 of the runs had new seeds. None failed for a late transfer, and the slowest took 0.97 s.
+The product changed between the batches. Since [the takeover fixes](takeovers-in-small-rosters.md), 17 of 9,102 runs failed, and 5,007 of the runs had new seeds. None failed for a late transfer, and the slowest took 0.97 s.
 
 | Seeds | Cause | State |
 | --- | --- | --- |
@@ -13,7 +13,7 @@ The product changed between the batches. Since [the takeover fixes](takeovers-in
 | 40351, 40739 | The remedies did not follow an error's advice | Corrected |
 | 99, 632, 41754, 41875, 41948, 42227 | [Errors of the test](bugs/bug-system-test-model-errors.md) | Corrected; one is also a limit of the product |
 | 353, 43846 | [An unpublished host removal](bugs/bug-host-removal-not-published.md) | Open; the seeds apply its remedy |
-| 43908, 43934, and 21 with only `remove-host` | [Open leads](open-leads.md) | Open |
+| 43908, 43934, 45405, and 21 with only `remove-host` | [Open leads](open-leads.md) | Open |
 
 ## On the main branch
 
@@ -62,6 +62,8 @@ Seeds 601 to 700, and every fifth from 40001 on, use the default verification.
 | 08a9d5f9 | 44201–44407 | 207 |  | 0.72 s |
 | 997b3f80 | 526–700 | 175 |  | 0.62 s |
 | 997b3f80 | 1–140 | 140 |  | 0.62 s |
+| 3882730a | 141–525 | 385 |  | 0.92 s |
+| 025cee0e | 45001–45600 | 600 | 45405 | 0.81 s |
 
 ## Before the fixes, and while testing them
 
