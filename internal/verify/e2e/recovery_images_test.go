@@ -38,11 +38,17 @@ func TestRecoverKeepsTheBranchThatTheOperatorNames(t *testing.T) {
 	n.runCommand("recover --yes --force")
 	kept := n.submitUntilFinal("n2", n.openWallet().signTransfer(1, 2, 10, 0))[0]
 	n.runCommand("down")
+	keptHeight, _, err := store.ReadHead(n.findNode("n2").DataDirectory)
+	require.NoError(t, err)
 	restoreFirstEpoch := n.saveImages("n2")
 	restoreBackup()
 	n.runCommand("recover --yes --force")
 	rival := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 3, 10, 0))[0]
 	require.Equal(t, client.StatusAccepted, rival.Status)
+	// With fewer votes than n2 has heard in the first epoch, n0 and n1 would be disputed, and --keep would need --destroyed.
+	for nonce := uint64(1); n.getStatus("n0").AcceptedHeight < 3*keptHeight; nonce++ {
+		n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 3, 10, nonce))
+	}
 	n.runCommand("down")
 	restoreFirstEpoch()
 
