@@ -42,3 +42,12 @@ emulated sites with 100,000 accounts, and replayed 5,000 and then 20,000 transfe
 
 So the median run takes 17% more CPU time. With cores to spare, latency above the budget falls, probably because no batch waits for verdicts. This does not measure the peak rate on shared cores,
 the commands, or any single fix.
+
+`fda7aa73` and `025cee0e` then ran in the same way with 60 validators and 1,000,000 accounts, at 5,000/s for 10 s. Every run passed the audit's P1 to P3. The first pair shared its host with other work.
+
+| | Release 4 | After the fixes |
+| --- | --- | --- |
+| p50/p99/slowest, in ms | 128/266/381, 105/153/169, 117/172/192 | 110/157/180, 119/173/196, 118/171/193 |
+| The validators' CPU seconds | 143, 89, 83 | 94, 86, 82 |
+
+So below the signature budget no cost shows.

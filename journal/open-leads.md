@@ -15,3 +15,20 @@ Models that tested the system saw these once, or found them by reading. None has
 - Seen once, in system seed 21 with `-actions remove-host -episodes 2`: overlapping removals left only draining nodes. Each `drain` was then refused for the quorum, and `add` found no running node to join.
 - Seen once, in system seed 45405: `down` succeeded while another directory's `churn` started the first node of a spare host, and that node kept running. The host had no `stopped-at`; by reading, `RecordStopTask` writes none before a host has the genesis.
 - Seen once, in `TestRecoverKeepsTheBranchThatTheOperatorNames`: `recover --keep` asked for `--destroyed` because the rival epoch was the shorter one. By reading, `markDisputedDisks` compares the vote sequences of different epochs, so the refusal depends on their lengths. The test now makes the rival longer.
+
+## From the fixes since release 4
+
+Most are by reading, and none has a test.
+
+- `recover` can still refuse after a confirmed copy of stored blocks: for a roster that only those name, or for an invalid block beyond the first 32 MiB. With `--keep`, `completeBranch` and `fillRecentGaps` write to a lagging disk before the guard.
+- After an interrupted removal of a store, `recover` ignores that store. A segment that is dropped between the removal's last check and the archive's restart stays only there.
+- `discard` does not count quarantined segments as copies. It reads every log within 30 s, so a large network may need `--force`.
+- A second quarantine of a log in one start rereads earlier, abandoned branches. `host.OpenLineage` ignores transient errors.
+- Damage to the MANIFEST of a large index may hide entries of statements. A sole holder that supplies blocks slowly is preferred to a snapshot.
+- The registry of hosts is unsigned, so two stolen hosts can change which hosts a directory lists. A full host keeps serving a revoked token, and `revoke` then exits with status 1. A host name with a trailing dot may fail TLS in Python and Node.js.
+- After a rollback, an old directory's commands other than `up`, `add` and `host remove` still act on the restored nodes. With agents of release 4, a stale `up` still creates removed nodes.
+- A node of release 4 admits a bare index from a plain HTTP client or the Go SDK. The check before a rollback misses a first keyed transfer that arrives during it.
+- Seen once, and not traced: `--keep-nonces` manifests of release 4 across a restore gave 106 missing and 26 extra payments with exit status 0, before the last fix of kept nonces.
+- A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.
+- Seen once: `drain` failed with ENOSPC on `record.json`, on a simulated full disk with a block size of 0.
+- The drain of an archive at 30,000/s, and answers just above the signature budget, were late in release 4. The simulator shows neither.
