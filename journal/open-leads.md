@@ -21,6 +21,7 @@ Models that tested the system saw these once, or found them by reading. None has
 Most are by reading, and none has a test.
 
 - `recover` can still refuse after a confirmed copy of stored blocks: for a roster that only those name, or for an invalid block beyond the first 32 MiB. With `--keep`, `completeBranch` and `fillRecentGaps` write to a lagging disk before the guard.
+- Seen once: after a total loss, the prompt of `recover` showed 4 validators, and the epoch began with 1.
 - After an interrupted removal of a store, `recover` ignores that store. A segment that is dropped between the removal's last check and the archive's restart stays only there.
 - `discard` does not count quarantined segments as copies. It reads every log within 30 s, so a large network may need `--force`.
 - A second quarantine of a log in one start rereads earlier, abandoned branches. `host.OpenLineage` ignores transient errors.
