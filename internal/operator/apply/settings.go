@@ -46,7 +46,8 @@ func (e *Executor) changeSettings(ctx context.Context, change func(*spec.Setting
 }
 
 // PublishSettings updates the copy of the settings on those of addresses that hold the network. It only
-// reports a host that fails, because every reader merges the copies of all hosts.
+// reports a host that fails, because every reader merges the copies of all hosts. It returns spec.ErrRestoredSince
+// if a host holds a later restore, whose settings it leaves unchanged.
 func (e *Executor) PublishSettings(ctx context.Context, addresses []string) error {
 	current, stateErr := e.ReadState()
 	genesis, err := e.GetGenesis()
@@ -58,6 +59,9 @@ func (e *Executor) PublishSettings(ctx context.Context, addresses []string) erro
 		if err != nil || description.GenesisHash != genesis.Hash {
 			return struct{}{}, err
 		}
+		if err := current.CheckNotRestoredSince(description); err != nil {
+			return struct{}{}, err
+		}
 		merged := current.Settings
 		merged.MergeChanges(spec.DecodeSettings(description))
 		encoded, err := json.Marshal(merged)
@@ -66,6 +70,11 @@ func (e *Executor) PublishSettings(ctx context.Context, addresses []string) erro
 		}
 		return struct{}{}, target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encoded})
 	})
+	for _, err := range failures {
+		if errors.Is(err, spec.ErrRestoredSince) {
+			return err
+		}
+	}
 	if err := plan.JoinHostFailures(failures); err != nil {
 		e.ReportProgress("the network's settings were not stored on %v", err)
 	}

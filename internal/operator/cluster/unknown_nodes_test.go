@@ -150,6 +150,26 @@ func TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped(t *testing.T) 
 	knownissue.ExpectFailure(t, "down-misses-unregistered-host", violation)
 }
 
+func TestDownNamesAHostThatOnlyOneRegistryLists(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, second, added := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, second)
+	outdated := attachNetwork(t, network)
+	require.NoError(t, addHosts(t.Context(), network, []string{added.address}))
+	current, err := network.ReadState()
+	require.NoError(t, err)
+	require.NoError(t, network.SendRegistry(t.Context(), current, []string{first.address}))
+
+	requireUncheckedShutdown(t, outdated, added.address)
+	stored, err := outdated.ReadState()
+	require.NoError(t, err)
+	require.Len(t, stored.Hosts, 2, "one registry must not add a host")
+
+	require.NoError(t, addHosts(t.Context(), outdated, []string{added.address}))
+	runDown(t, outdated)
+}
+
 func TestDirectoryFromBeforeARestoreChangesNoHostOrNode(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
@@ -160,6 +180,7 @@ func TestDirectoryFromBeforeARestoreChangesNoHostOrNode(t *testing.T) {
 	require.NoError(t, network.PublishSettings(t.Context(), []string{first.address, second.address}))
 	changeStoredState(t, outdated, func(current *spec.State) { current.DeleteNodes([]string{"n9"}) })
 
+	require.ErrorIs(t, outdated.SetDefaultRetention(t.Context(), 64<<20), spec.ErrRestoredSince)
 	_, err := Up(t.Context(), outdated, UpOptions{})
 	require.ErrorIs(t, err, spec.ErrRestoredSince)
 	_, err = Add(t.Context(), outdated, AddOptions{Count: 1})

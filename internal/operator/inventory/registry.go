@@ -79,6 +79,19 @@ func MergeCopies(copies []Registry) (merged Registry) {
 	return merged
 }
 
+// ListUnconfirmedHosts returns the addresses that records lacks, and that the union of r and copies lists as not removed.
+func (r Registry) ListUnconfirmedHosts(records []HostRecord, copies []Registry) (addresses []string) {
+	for _, stored := range copies {
+		r = r.Merge(stored)
+	}
+	for _, record := range r.UpdateHosts(records) {
+		if record.IsFromRegistry && !slices.ContainsFunc(records, func(other HostRecord) bool { return other.Address == record.Address }) {
+			addresses = append(addresses, record.Address)
+		}
+	}
+	return addresses
+}
+
 // Encode returns the same JSON for equal registries.
 func (r Registry) Encode() []byte {
 	encoded, _ := json.Marshal(r) // No field can fail to encode.

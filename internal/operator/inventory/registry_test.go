@@ -72,6 +72,14 @@ func TestHostThatWasSilentDuringAnAttachFollowsItsRemoval(t *testing.T) {
 	require.Equal(t, records[:1], registry.RegisterHosts(records, records[:1]).UpdateHosts(attached))
 }
 
+func TestOneCopyMakesANewHostUnconfirmedButNotARemovedOne(t *testing.T) {
+	records := []HostRecord{newHostRecord(0), newHostRecord(1)}
+	original := Registry{}.RegisterHosts(nil, records[:1])
+	extended := original.RegisterHosts(records[:1], records)
+	require.Equal(t, []string{records[1].Address}, original.ListUnconfirmedHosts(records[:1], []Registry{original, extended}))
+	require.Empty(t, extended.RegisterHosts(records, records[:1]).ListUnconfirmedHosts(records[:1], []Registry{extended}))
+}
+
 func TestOneHostsCopyChangesNoHost(t *testing.T) {
 	records := []HostRecord{newHostRecord(0), newHostRecord(1), newHostRecord(2)}
 	registry := Registry{}.RegisterHosts(nil, records)

@@ -20,7 +20,7 @@ import (
 //
 // A command that speaks for the whole network keeps this invariant: each of those hosts and validators has shown the
 // command's effect, or the operator has given it up, or the command names it and fails. It checks that before an irreversible
-// step. The ones that it cannot reach are the result's SilentHosts, and its Nodes that are Unmanaged.
+// step. The ones that it cannot reach are the result's SilentHosts and UnconfirmedHosts, and its Nodes that are Unmanaged.
 func (o *Observer) QueryWholeNetwork(ctx context.Context, limits StatusLimits) (Observation, error) {
 	observed, err := o.QueryNodes(ctx, nil, limits)
 	if err != nil {
@@ -61,19 +61,22 @@ func getRegistryDigest(reports []host.NodeStatus) string {
 
 // followRegistry applies the registries of the hosts in reports to the stored state, and reports whether its hosts
 // or nodes have changed. It adds to failures each host that has not given its registry, or that cannot be recorded.
-func (o *Observer) followRegistry(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (hasChanged bool) {
+// unconfirmedHosts is the value of inventory.Inventory.UnconfirmedHosts.
+func (o *Observer) followRegistry(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (hasChanged bool, unconfirmedHosts []string) {
 	if len(current.Hosts) == 0 {
-		return false
+		return false, nil
 	}
-	merged := o.readRegistries(ctx, current, reports, failures, timeout)
+	copies := o.readRegistries(ctx, current, reports, failures, timeout)
+	merged := inventory.MergeCopies(copies)
 	isRecordMissing := func(entry spec.NodeEntry) bool {
 		hostReports, hasAnswered := reports[entry.Host]
 		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name })
 	}
 	updated := current.Clone()
 	hasChanged = updated.ApplyRegistry(merged, isRecordMissing)
+	unconfirmedHosts = updated.Registry.ListUnconfirmedHosts(updated.Hosts, copies)
 	if !hasChanged && bytes.Equal(updated.Registry.Encode(), current.Registry.Encode()) {
-		return false
+		return false, unconfirmedHosts
 	}
 	err := o.UpdateState(ctx, func(latest *spec.State) error {
 		latest.ApplyRegistry(merged, isRecordMissing)
@@ -87,11 +90,11 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 			}
 		}
 	}
-	return hasChanged && err == nil
+	return hasChanged && err == nil, unconfirmedHosts
 }
 
-// readRegistries returns the inventory.MergeCopies of the hosts' registries. It asks one host for each digest.
-func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) inventory.Registry {
+// readRegistries returns the hosts' registries, for inventory.MergeCopies. It asks one host for each digest.
+func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) []inventory.Registry {
 	ownDigest, known, group := host.ComputeRegistryDigest(current.Registry.Encode()), map[string]inventory.Registry{}, o.NewHostGroup(current, nil)
 	var cached map[string]inventory.Registry
 	if stored := o.registriesByDigest.Load(); stored != nil {
@@ -132,5 +135,5 @@ func (o *Observer) readRegistries(ctx context.Context, current *spec.State, repo
 		copies = append(copies, slices.Repeat([]inventory.Registry{registry}, min(countsByDigest[digest], inventory.RegistryWitnessCount))...)
 	}
 	o.registriesByDigest.Store(&known)
-	return inventory.MergeCopies(copies)
+	return copies
 }
