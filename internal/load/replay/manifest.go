@@ -31,6 +31,9 @@ type manifest struct {
 	Reference uint64     `json:"reference,string"`
 	TracePath string     `json:"trace"`
 	TraceHash chain.Hash `json:"trace_sha256"`
+	// KeyedTraceHash is set once a resumed run has had the trace with to_key appended, and TracePath then names that file.
+	// No other trace is accepted afterwards, since its rows would conflict with the transfers that this run has signed.
+	KeyedTraceHash chain.Hash `json:"keyed_trace_sha256,omitzero"`
 	// RowCount is the number of the trace's rows within Options.Duration. A resumed run may have another, since no row depends on later ones.
 	RowCount uint64 `json:"rows"`
 	// ExtendedRowCount is the greatest such number of a resumed run.
@@ -51,6 +54,9 @@ type manifest struct {
 	Balances    []uint64            `json:"balances"`
 	NextNonces  []uint64            `json:"next_nonces"`
 	GapNonces   map[uint32][]uint64 `json:"gap_nonces,omitempty"`
+
+	// hasAddedKeys means that checkInputs has set KeyedTraceHash, which extendFile must record.
+	hasAddedKeys bool
 }
 
 // manifestFile guards against damage, since a changed nonce would pay a row again.
@@ -126,9 +132,9 @@ func (m *manifest) writeFile(path string) error {
 // countRows returns the number of the trace's rows that some run has scheduled.
 func (m *manifest) countRows() uint64 { return max(m.RowCount, m.ExtendedRowCount) }
 
-// extendFile records a longer schedule or an added Options.Ordered in m and in its file at path, so that a resume without flags finishes this run.
+// extendFile records a longer schedule, added keys or an added Options.Ordered in m and in its file at path, so that a resume without flags finishes this run.
 func (m *manifest) extendFile(ctx context.Context, path string, rowCount uint64, isOrdered bool) error {
-	if rowCount <= m.countRows() && (m.Ordered || !isOrdered) {
+	if rowCount <= m.countRows() && (m.Ordered || !isOrdered) && !m.hasAddedKeys {
 		return nil
 	}
 	path, err := filepath.EvalSymlinks(path)
@@ -141,6 +147,9 @@ func (m *manifest) extendFile(ctx context.Context, path string, rowCount uint64,
 			return err
 		}
 		m.ExtendedRowCount, m.Ordered = max(stored.countRows(), rowCount), stored.Ordered || isOrdered
+		if !m.hasAddedKeys {
+			m.TracePath, m.KeyedTraceHash = stored.TracePath, stored.KeyedTraceHash
+		}
 		return m.writeFile(path)
 	})
 }
@@ -171,9 +180,12 @@ func (m *manifest) checkInputs(options Options, genesisHash chain.Hash) error {
 		return fmt.Errorf("--resume %s belongs to the network with genesis %.16s, and --dir has genesis %.16s", options.ResumePath, m.GenesisHash, genesisHash)
 	}
 	hash, err := host.HashFile(options.TracePath)
-	if err == nil && hash != m.TraceHash {
-		if keylessHash, keylessErr := hashWithoutKeyColumn(options.TracePath); keylessHash != m.TraceHash {
-			err = cmp.Or(keylessErr, fmt.Errorf("%s has SHA-256 %s, expected %s", options.TracePath, hash, m.TraceHash))
+	if expected := cmp.Or(m.KeyedTraceHash, m.TraceHash); err == nil && hash != expected {
+		if keylessHash, keylessErr := hashWithoutKeyColumn(options.TracePath); keylessHash != expected {
+			err = cmp.Or(keylessErr, fmt.Errorf("%s has SHA-256 %s, expected %s", options.TracePath, hash, expected))
+		} else {
+			m.KeyedTraceHash, m.hasAddedKeys = hash, true
+			m.TracePath, err = filepath.Abs(options.TracePath)
 		}
 	}
 	if err != nil {

@@ -84,7 +84,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
 		} else if err := r.manifest.extendFile(ctx, r.options.ResumePath, recorded.rowCount, r.options.Ordered); err != nil {
-			return fmt.Errorf("--resume: nothing was sent: record the added rows or --ordered in the manifest: %w", err)
+			return fmt.Errorf("--resume: nothing was sent: record the added rows, to_key or --ordered in the manifest: %w", err)
 		}
 	}
 	r.load = recorded

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestResumeWithoutFlagsFinishesAnExtendedReplay(t *testing.T) {
@@ -71,4 +72,27 @@ func TestKeptNonceThatAnyOtherTransferUsedIsLost(t *testing.T) {
 		require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
 		require.Contains(t, network.reconcileResults(network.replayTrace(t.Context(), contents, Options{KeepNonces: true})).Format(), "it is absent")
 	}
+}
+
+func TestRepeatedKeptNoncesAcceptTheRivalsOfAnotherSeed(t *testing.T) {
+	t.Parallel()
+	const rowCount = 6
+	path := writeTrace(t, traceHeader+"0,0,4,1,0\n0,1,5,1,0\n0,2,6,1,0\n0,3,7,1,0\n0,8,9,1,0\n0,9,8,1,0\n")
+	options := Options{TracePath: path, KeepNonces: true, DoubleSpend: 0.25, Seed: 1}
+	_, rows := startFakeNetwork(t, 1, 10, 100).runLoad(t.Context(), options)
+	// The rivals of seed 1 are submitted first, so that they win in every execution.
+	network, rivalCount := startFakeNetwork(t, 1, 10, 100), 0
+	for _, row := range rows {
+		if row.Index >= rowCount {
+			network.submitAsOtherClient(chain.Payment{From: row.From, To: row.To, Amount: row.Amount, Nonce: row.Nonce})
+			rivalCount++
+		}
+	}
+	require.Positive(t, rivalCount)
+	network.waitUntilUsed(rivalCount)
+	first, _ := network.runLoad(t.Context(), options)
+	require.NoError(t, first.Check())
+	options.Seed = 2
+	second, _ := network.runLoad(t.Context(), options)
+	knownissue.ExpectFailure(t, "repeated-kept-nonces-blame-own-rivals", second.Check())
 }

@@ -205,3 +205,40 @@ func TestRelease4IsRefusedAfterATransferWithAReceiverKey(t *testing.T) {
 	restored.runCommand("restore %s --nodes 1", backupPath)
 	knownissue.ExpectFailure(t, "rollback-after-restore-of-receiver-keys", checkFlag(restored))
 }
+
+func TestResumeKeepsTheTraceWithAddedReceiverKeys(t *testing.T) {
+	const index = 10
+	t.Parallel()
+	n, directory := newNetwork(t), t.TempDir()
+	n.runCommand("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	barePath, keyedPath, manifestPath := filepath.Join(directory, "bare.csv"), filepath.Join(directory, "keyed.csv"), filepath.Join(directory, "trace.manifest")
+	require.NoError(t, os.WriteFile(barePath, fmt.Appendf(nil, "time_ms,from,to,amount\n0,1,%d,1\n1000,1,%[1]d,2\n", index), 0o600))
+	require.NoError(t, os.WriteFile(keyedPath, fmt.Appendf(nil, "time_ms,from,to,amount,to_key\n0,1,%d,1,%s\n1000,1,%[1]d,2,%[2]s\n", index, key), 0o600))
+	n.runCommand("replay %s --manifest %s --duration 500ms", barePath, manifestPath)
+	n.runCommand("replay %s --resume %s --duration 2s", keyedPath, manifestPath)
+	n.runCommand("replay --resume %s --results %s", manifestPath, n.getResultsPath())
+	n.runCommand("reconcile --results %s", n.getResultsPath())
+	n.startCommand("replay %s --resume %s", barePath, manifestPath).expectExit(1, "SHA-256")
+	require.EqualValues(t, 3, n.getBalance(index))
+}
+
+func TestUpRefusesAStoppedRelease4NodeAfterATransferWithAReceiverKey(t *testing.T) {
+	const index = 10
+	n := newRelease4Network(t)
+	n.runCommand("up --nodes 5 --accounts %d --eviction-timeout 3s %s", index, shortSchedule)
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	n.runCommand("release add previous %s", n.programPath)
+	n.runCommand("restart n4 --to-release previous")
+	n.runCommand("fault kill n4")
+	// The chain accepts this once it no longer counts n4 and its release.
+	n.runCommand("transfer --from 1 --to %d --to-key %s --amount 7 --timeout 170s", index, key)
+	up := n.startCommand("up --timeout 10s")
+	var violation error
+	if up.waitForExit() != 0 && !strings.Contains(up.stderr.String(), "cannot read this chain") {
+		violation = fmt.Errorf("up neither succeeded nor refused the release of n4: %s", up.formatOutput())
+	}
+	knownissue.ExpectFailure(t, "up-starts-release-4-after-receiver-keys", violation)
+}
