@@ -14,3 +14,5 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 2 | Access | Eight, in revocations and TLS | 145 random steps of two owners. P3 across four rotations and four revocations at 1,000 transfers/s |
 | 2 | A node's disk | Four: a drain with unread last copies, [a late restart](bugs/bug-slow-witness.md), a node that refused every snapshot, and a crash on a damaged index | 40 disk faults beside release 4, 102 flipped bits, and three tiered restores |
 | 3 | The second fixes of stores, the cold start and the verdicts | [A refused `recover` had copied blocks](bugs/bug-refused-recovery-copied-stored-blocks.md), [a stopped archive lost a store](bugs/bug-store-removed-from-stopped-archive.md), and [a pruned fee failed](bugs/bug-pruned-fee-fails-correct-release.md) | 48 races of `down` and `recover`, and 16 activations of a fee |
+| 4 | The last fixes of the operator's tools | Two: [a host that one registry lists was ignored](bugs/bug-single-registry-copy-is-ignored.md), and [an outdated directory erased a restore's epoch](bugs/bug-outdated-directory-erases-restored-epoch.md) | Pass 2's six cases of whole-network commands, and seven of its eight cases of access |
+| 4 | The last fixes of nodes and clients | Three: a resume without the receivers' keys, repeated kept nonces, and `up` on release 4 after a keyed transfer | 38,753 submissions under 21 faults, and 3,800 payouts |
