@@ -33,3 +33,4 @@ Most are by reading, and none has a test.
 - A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.
 - Seen once: `drain` failed with ENOSPC on `record.json`, on a simulated full disk with a block size of 0.
 - The drain of an archive at 30,000/s, and answers just above the signature budget, were late in release 4. The simulator shows neither.
+- A new `replay --keep-nonces` without the receivers' keys, after one with them, reports paid rows as lost and exits with status 1.
