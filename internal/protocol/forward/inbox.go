@@ -158,7 +158,11 @@ func (f *Forwarder) newAck(batch *message.Transfers) message.Ack {
 
 // admitTransfers takes transfers for the pool one by one. Those of the node's own clients are verified already.
 func (f *Forwarder) admitTransfers(batch *message.Transfers, isVerified bool) message.Ack {
-	box, ack := &f.inbox, f.newAck(batch)
+	box, ack, inboxLimit := &f.inbox, f.newAck(batch), maxInboxSize
+	// An entry validator's stream gets only the next verification, so that its backlog delays no other sender for longer.
+	if !isVerified && !batch.IsBatch && !f.isProposer() && len(batch.Transfers) > message.TransfersPerDatagram {
+		inboxLimit = maxBatchSize
+	}
 	for i := range batch.Transfers {
 		transfer, isRecent, class := &batch.Transfers[i], batch.Ages[i] < mempool.OverdueAge, &box.overdue
 		unverifiedCount := box.countTransfers()
@@ -175,7 +179,7 @@ func (f *Forwarder) admitTransfers(batch *message.Transfers, isVerified bool) me
 				f.noteOmission(transfer, batch.OmittedBy)
 			}
 		case !isVerified && f.isSettled(transfer.NonceKey()):
-		case len(*class) >= maxInboxSize || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
+		case len(*class) >= inboxLimit || !f.pool.HasRoom(transfer.From, unverifiedCount, isRecent),
 			!isRecent && f.isProposer() && f.isBacklogFull(),
 			!f.admitToPool(transfer.NonceKey(), f.pool.Len()+unverifiedCount):
 			ack.Refused = append(ack.Refused, uint16(i))

@@ -11,10 +11,11 @@ import (
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/peers"
+	"rowena.example/snownet/internal/protocol/proposer"
 )
 
 const (
-	// An entry validator has at most minWindow unacknowledged packets. The senders to a proposer share
+	// An entry validator has at most minWindow unacknowledged datagrams. The senders to a proposer share
 	// proposerWindow, which is what its socket buffers.
 	minWindow, maxWindow, proposerWindow = 4, 32, 160
 	never                                = time.Duration(math.MaxInt64)
@@ -106,16 +107,28 @@ func (f *Forwarder) sendPending() {
 	if l.CountWaiting() == 0 {
 		return
 	}
-	first := int(f.step.Self.ID >> 33)
-	to, found := f.findResponsive(roles.Collectors, first)
-	if !found {
-		to, found = f.findResponsive(roles.RemoteCollectors, first)
-	}
+	to, found := f.findCollector(roles)
 	if !found || f.hasCollectorSearchFailed() || len(roles.Collectors) == 0 || f.isProposer() || slices.ContainsFunc(roles.Collectors, f.peers.IsSelf) {
 		f.collectPending()
-	} else if l.CountWaiting() >= message.TransfersPerDatagram || f.step.AwaitDeadline(l.sentAt+f.step.Timing.EntryInterval) {
-		f.fillWindow(l, minWindow, to, nil, false)
+		return
 	}
+	window, fullSize, hasStream := minWindow, message.TransfersPerDatagram, f.streams.isOpen(to)
+	if hasStream {
+		window, fullSize = entryStreamWindow, message.TransfersPerMessage
+	}
+	if l.CountWaiting() >= fullSize || f.step.AwaitDeadline(l.sentAt+f.step.Timing.EntryInterval) {
+		f.fillWindow(l, window, to, nil, hasStream)
+	}
+	f.prepareCollectorStreams(to)
+}
+
+// findCollector returns the collector in roles that this node sends to.
+func (f *Forwarder) findCollector(roles *proposer.Roles) (id chain.ValidatorID, found bool) {
+	first := int(f.step.Self.ID >> 33)
+	if id, found = f.findResponsive(roles.Collectors, first); found {
+		return id, true
+	}
+	return f.findResponsive(roles.RemoteCollectors, first)
 }
 
 // hasCollectorSearchFailed reports whether collectors have acknowledged nothing for the search time. Their

@@ -14,12 +14,15 @@ import (
 const (
 	// minStreamedCount waiting transfers are worth the handshake of a stream.
 	minStreamedCount = 3 * message.TransfersPerDatagram
+	// An entry validator has at most entryStreamWindow unacknowledged messages on a stream: 20,000 transfers a second
+	// at a round trip of 200 ms. A stream has its own buffers, so these displace no other sender's datagrams.
+	entryStreamWindow = 8
 	// probeInterval is the least time between the probes of one stream.
 	probeInterval = time.Second
 )
 
-// stream is the state of the pool's stream to a proposer. A packet costs its receiver the same whatever
-// its size, so datagrams alone would saturate the proposer's core under a heavy load or a backlog.
+// stream is the state of a stream to a proposer or a collector. A packet costs its receiver the same whatever
+// its size, so datagrams alone would saturate its core under a heavy load or a backlog, and their window caps the rate.
 type stream struct {
 	peer chain.ValidatorID
 	// isOpen says that peer has acknowledged the batch probeStamp. The last empty batch was sent at probedAt.
@@ -57,7 +60,7 @@ func (l streamList) noteAck(stamp uint64) {
 	}
 }
 
-// noteTimeout makes the pool use datagrams, which may still pass. A late acknowledgement of sent reopens the stream.
+// noteTimeout makes the sender use datagrams, which may still pass. A late acknowledgement of sent reopens the stream.
 func (l *streamList) noteTimeout(sent packet) {
 	s := l.findOrAdd(sent.to)
 	s.isOpen, s.hasFailed, s.probeStamp = false, true, sent.stamp
@@ -97,23 +100,46 @@ func listStandby(roles *proposer.Roles) []roster.Slot {
 
 func (f *Forwarder) probeStreams(slots []roster.Slot) {
 	for _, slot := range slots {
-		if f.peers.IsSelf(slot) {
-			continue
-		}
-		if s := f.streams.findOrAdd(f.peers.GetID(slot)); !s.isOpen && f.step.Now-s.probedAt >= probeInterval {
-			probe := message.Transfers{Stamp: f.step.NewStamp()}
-			s.probeStamp, s.probedAt = probe.Stamp, f.step.Now
-			f.step.SendLargePacket(s.peer, message.KindTransfers, probe.AppendEncoded)
+		if !f.peers.IsSelf(slot) {
+			f.probeStream(f.peers.GetID(slot))
 		}
 	}
 }
 
-// dropStreams forgets the streams to peers that are no proposer of this term or the next, and no standby, since those may be closed.
+func (f *Forwarder) probeStream(peer chain.ValidatorID) {
+	if s := f.streams.findOrAdd(peer); !s.isOpen && f.step.Now-s.probedAt >= probeInterval {
+		probe := message.Transfers{Stamp: f.step.NewStamp()}
+		s.probeStamp, s.probedAt = probe.Stamp, f.step.Now
+		f.step.SendLargePacket(s.peer, message.KindTransfers, probe.AppendEncoded)
+	}
+}
+
+// prepareCollectorStreams probes the stream to collector, and that to the next term's, while more transfers wait or
+// are in flight than datagrams carry.
+func (f *Forwarder) prepareCollectorStreams(collector chain.ValidatorID) {
+	l := &f.pending
+	if l.CountWaiting()+l.countUnacked(recentClass) < minWindow*message.TransfersPerDatagram+minStreamedCount {
+		return
+	}
+	f.probeStream(collector)
+	if next := f.peers.GetNextRoles(); next != nil {
+		if id, found := f.findCollector(next); found {
+			f.probeStream(id)
+		}
+	}
+}
+
+// dropStreams forgets the streams to peers that are no proposer of this term or the next, no standby and no collector,
+// since those may be closed.
 func (f *Forwarder) dropStreams(next *proposer.Roles) {
+	roles := f.peers.GetRoles()
+	kept := slices.Concat(roles.Proposers, listStandby(roles), roles.Collectors, roles.RemoteCollectors)
+	if next != nil {
+		kept = append(kept, next.Proposers...)
+	}
 	f.streams = slices.DeleteFunc(f.streams, func(s *stream) bool {
 		isPeer := func(slot roster.Slot) bool { return f.peers.GetID(slot) == s.peer }
-		isNext := next != nil && slices.ContainsFunc(next.Proposers, isPeer) || slices.ContainsFunc(listStandby(f.peers.GetRoles()), isPeer)
-		return !isNext && !slices.Contains(f.proposers, s.peer)
+		return !slices.ContainsFunc(kept, isPeer)
 	})
 }
 

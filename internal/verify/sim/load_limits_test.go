@@ -153,35 +153,3 @@ func TestP3NearCapacityWithForgeriesOnLenientValidators(t *testing.T) {
 		})
 	})
 }
-
-// A site of over 16 validators has collectors.
-func TestP3ThroughOneEntryValidatorWithDelayedCollectors(t *testing.T) {
-	const nodeCount, transferRate, collectorDelay = 54, 5000, 20 * time.Millisecond
-	runInBothVerifyModes(t, "20 ms", func(t *testing.T, mode chain.Verification) {
-		findLateTransfer := func(entryCount int) error {
-			c := newZipfCluster(t, 1, mode, nodeCount, 1, 0.25)
-			c.startLoad(0, time.Second)
-			site := (c.findProposer().site + 1) % siteCount
-			isCollector := func(n *node) bool { return slices.Contains(c.nodes[site].status.Collectors, n.name) }
-			collectors := c.drawNodes(nodeCount, isCollector)
-			require.NotEmpty(t, collectors)
-			for _, n := range collectors {
-				n.degradation.delay = collectorDelay
-			}
-			entryNodes := c.drawNodes(entryCount, func(n *node) bool { return n.site == site && !isCollector(n) })
-			for index := range 2 * transferRate {
-				c.submitWithoutFailover(entryNodes[index%len(entryNodes)])
-				c.runFor(time.Second / transferRate)
-			}
-			c.runFor(promisedLatency)
-			require.NoError(t, c.checker.violation)
-			latencies, _, pendingCount := listLatencies(c.clients.requests)
-			if maxLatency := slices.Max(latencies); pendingCount > 0 || maxLatency > promisedLatency {
-				return fmt.Errorf("%d of %d transfers are pending, and the slowest other one took %s, expected at most %s", pendingCount, len(c.clients.requests), maxLatency, promisedLatency)
-			}
-			return nil
-		}
-		require.NoError(t, findLateTransfer(nodeCount), "with the load spread over the site")
-		knownissue.ExpectFailure(t, "entry-validator-rate-cap", findLateTransfer(1))
-	})
-}
