@@ -30,3 +30,12 @@ A directory adopts the address that another one uses for a host, which may not w
 `release push` and the credential commands make one more observation, which a dead host delays by up to 5 s. This was not timed on a large network.
 
 **Tests.** `TestCommandsAccountForTheWholeNetwork` runs seeded changes of two directories that never attach again. `TestEveryDirectoryListsTheHostsOfTheLastChanges` checks the merge.
+
+## Signed entries
+
+| Who is believed | Result |
+| --- | --- |
+| Any host | One stolen host decided which hosts the owner controlled |
+| Two hosts that agree | Two stolen hosts did. A true entry with one copy could be neither followed nor ignored, so commands failed on it |
+| An operator's certificate | Not built. Each rotation voids the signatures, and each entry would carry about 600 bytes |
+| An HMAC under a key from the account seed, the genesis hash and the restore's epoch | Chosen. Every operator of release 4 has the seed and no host does. Tags are deterministic, so equal registries keep equal digests |

@@ -1,11 +1,13 @@
-# A host's removal reached no other host
+# A host's removal reached no other directory
 
-Found by the [system test](../system-test.md), in seeds 43846 and 353. It is open.
+Found by the [system test](../system-test.md), in seeds 43846 and 353.
 
 **Symptom.** `host remove` exited with 0 and a warning while all other hosts, or all but one, were off. Other directories kept the removed host, so their `down --delete` failed.
 
-**Cause.** Directories believe no single host's registry, and one that hosts have missed is sent again only by that directory's next `up`, or its next change of the registry.
+**Cause.** Directories believed no single host's registry, and one that hosts had missed was sent again only by that directory's next `up`.
 
-**Remedy.** Run `up` in the directory that removed the host.
+**Fix.** Entries are [signed](bug-registry-is-unsigned.md), so one copy counts. Without `--force`, the command exits with 0 only once a host with a node has stored the removal.
 
-**Test.** `TestHostRemovalWhileAllOtherHostsAreOffReachesAnotherDirectory` is an expected failure. The seeds apply the remedy after that warning.
+**Cost.** While all hosts with nodes are off, `host remove` fails at its last step, and must be repeated.
+
+**Test.** `TestHostRemovalThatSucceedsReachesAnotherDirectory`.

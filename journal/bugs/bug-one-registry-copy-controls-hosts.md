@@ -10,4 +10,4 @@ A model that tested the fixes of access control found it.
 
 **Cost.** Two stolen hosts together are still believed, and so is one while all others are silent. A change that has reached only one host counts after its command is repeated.
 
-**Tests.** `TestOneHostsCopyChangesNoHost`.
+**Tests.** `TestForgedRegistriesChangeNoHostOrName`. [Signed entries](bug-registry-is-unsigned.md) have since replaced this fix.

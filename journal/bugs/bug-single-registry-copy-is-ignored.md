@@ -10,4 +10,4 @@ Found by a model that tested the operator's commands on real processes.
 
 **Cost.** A forged registry makes those commands, and the shutdown in `recover`, fail until its host is revoked or removed. Revocations and rotations still take effect.
 
-**Test.** `TestDownNamesAHostThatOnlyOneRegistryLists` and `TestOneCopyMakesANewHostUnconfirmedButNotARemovedOne`.
+**Test.** `TestDirectoryFollowsAHostThatOnlyOneRegistryLists`. [Signed entries](bug-registry-is-unsigned.md) have since replaced this fix.

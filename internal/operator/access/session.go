@@ -55,8 +55,6 @@ type session struct {
 	// those of them whose host is not in failures.
 	lagging, unexplained []string
 	abandonsRotation     bool
-	// unconfirmedHosts is the inventory.Inventory.UnconfirmedHosts of the last observation. They get no policy.
-	unconfirmedHosts []string
 }
 
 // runSession reads the policies of the network's hosts and of those at extraAddresses, merges them, and calls run.
@@ -102,7 +100,7 @@ func (s *session) findAllHosts(ctx context.Context) (*spec.State, error) {
 	_, queryErr := s.collectStatuses(ctx)
 	current, err := s.network.ReadState()
 	if err = cmp.Or(queryErr, err); err == nil && s.owner.IsOwner() {
-		s.owner = s.owner.RetainAuthorities(slices.Concat(listAddresses(current), listUnlistedHosts(current), s.unconfirmedHosts))
+		s.owner = s.owner.RetainAuthorities(slices.Concat(listAddresses(current), listUnlistedHosts(current)))
 	}
 	return current, err
 }
@@ -183,7 +181,6 @@ func (s *session) collectStatuses(ctx context.Context) ([]inventory.NodeStatus, 
 		return nil, nil
 	}
 	whole, err := s.network.QueryWholeNetwork(ctx, observe.DecisionLimits)
-	s.unconfirmedHosts = whole.UnconfirmedHosts
 	return whole.Filter(func(status inventory.NodeStatus) bool {
 		// In a stopped network, the owner of a validator that was started by hand gives it the credential before its next start.
 		isStoppedByHand := whole.IsMember == nil && status.Unmanaged && status.Detail == nil && !inventory.IsLauncherName(status.Name)
@@ -252,7 +249,7 @@ func (s *session) retainAuthorities() error {
 			s.failures[address] = errors.New("another operator has just added it")
 		}
 	}
-	return s.store(s.owner.RetainAuthorities(slices.Concat(slices.Sorted(maps.Keys(s.failures)), listUnlistedHosts(current), s.unconfirmedHosts)))
+	return s.store(s.owner.RetainAuthorities(slices.Concat(slices.Sorted(maps.Keys(s.failures)), listUnlistedHosts(current))))
 }
 
 // Report describes the credentials after a command. It has no secret.
@@ -321,5 +318,5 @@ func (s *session) checkComplete() error {
 		nodeErr = fmt.Errorf("%s did not confirm the change. A node that was started by hand needs a new copy of %s, and one on a host that this directory lacks needs 'snownet up --hosts'",
 			inventory.FormatNames(s.unexplained), s.network.GetPath(spec.CredentialFileName))
 	}
-	return errors.Join(hostErr, nodeErr, plan.CheckHostsAreConfirmed(s.unconfirmedHosts))
+	return errors.Join(hostErr, nodeErr)
 }

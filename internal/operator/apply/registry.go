@@ -21,13 +21,14 @@ const registryCopyCount = 7
 // PublishRegistry registers the hosts that have answered in observed, and sends the registry to those that lack it.
 func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observation) error {
 	current, err := e.registerHosts(ctx, func(address string) bool { return observed.SilentHosts[address] == "" })
-	if err != nil {
+	if err != nil || len(current.Hosts) == 0 {
 		return err
 	}
-	ownDigest := host.ComputeRegistryDigest(current.Registry.Encode())
-	return e.SendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
+	ownDigest := host.ComputeRegistryDigest(e.SignRegistry(current).Encode())
+	e.SendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
 		return observed.RegistryDigests[address] != ownDigest
 	}))
+	return context.Cause(ctx)
 }
 
 // PublishHosts is PublishRegistry for a command that has no observation of all hosts.
@@ -50,7 +51,8 @@ func (e *Executor) PublishDepartures(ctx context.Context) error {
 	}
 	group, _ := e.GroupByHost(current, collections.Filter(current.ListNodes(), func(node inventory.Node) bool { return node.State == inventory.Active }))
 	addresses := collections.Filter(group.Addresses, func(address string) bool { return !e.HasTimedOut(address) })
-	return e.SendRegistry(ctx, current, addresses[:min(len(addresses), registryCopyCount)])
+	e.SendRegistry(ctx, current, addresses[:min(len(addresses), registryCopyCount)])
+	return context.Cause(ctx)
 }
 
 // registerHosts registers the hosts that an earlier release has added, if hasAnswered holds. It returns the resulting state.
@@ -73,23 +75,24 @@ func (e *Executor) registerHosts(ctx context.Context, hasAnswered func(address s
 	return current, err
 }
 
-// SendRegistry merges the registry of current into the copies at addresses. It only reports a host that fails,
-// because every reader merges the copies of all hosts.
-func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addresses []string) error {
+// SendRegistry merges the registry of current into the copies at addresses. It reports and returns the hosts that
+// fail. One copy suffices, because every reader merges those of all hosts. An agent of release 4 keeps none.
+func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addresses []string) (failures map[string]error) {
 	if len(current.Hosts) == 0 {
 		return nil
 	}
-	_, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+	signed := e.SignRegistry(current)
+	_, failures = observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
 		description, err := target.Describe(ctx)
-		if err := cmp.Or(err, current.CheckNotRestoredSince(description)); err != nil {
+		if err := cmp.Or(err, current.CheckNotRestoredSince(description)); err != nil || !description.KeepsRegistry {
 			return struct{}{}, err
 		}
-		return host.MergeRegistryTask.Call(ctx, target, current.Registry)
+		return host.MergeRegistryTask.Call(ctx, target, signed)
 	})
 	if err := plan.JoinHostFailures(failures); err != nil {
 		e.ReportProgress("the network's registry was not stored on %v", err)
 	}
-	return context.Cause(ctx)
+	return failures
 }
 
 // ClaimNames returns the first of count consecutive name indexes, from minIndex on, that no other directory gets.
@@ -111,7 +114,7 @@ func (e *Executor) ClaimNames(ctx context.Context, descriptions map[string]host.
 		return minIndex, nil
 	}
 	slices.SortFunc(candidates, func(a, b string) int { return cmp.Compare(descriptions[a].ID, descriptions[b].ID) })
-	claim, allFailures := host.NameClaim{MinIndex: uint64(minIndex), Count: uint64(count), Registry: current.Registry}, map[string]error{}
+	claim, allFailures := host.NameClaim{MinIndex: uint64(minIndex), Count: uint64(count), Registry: e.SignRegistry(current)}, map[string]error{}
 	claimOn := func(addresses []string) []uint64 {
 		grants, failures := observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (uint64, error) {
 			return host.ClaimNamesTask.Call(ctx, target, claim)

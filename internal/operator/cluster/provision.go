@@ -89,12 +89,16 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 		group.Addresses = collections.Filter(group.Addresses, func(address string) bool { return failures[address] == nil })
 	}
 
+	var registry inventory.SignedRegistry
+	if len(current.Hosts) > 0 {
+		registry = network.SignRegistry(current)
+	}
 	hasAccounts, installFailures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, _ string, target host.Host) (bool, error) {
 		description, err := target.Describe(ctx)
 		if err == nil && description.GenesisHash != genesis.Hash {
 			err = target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encodedSettings})
-			if err == nil && description.KeepsRegistry && len(current.Registry.Hosts) > 0 { // Its agent fetches the policy from those hosts.
-				_, err = host.MergeRegistryTask.Call(ctx, target, current.Registry)
+			if err == nil && description.KeepsRegistry && len(registry.Hosts) > 0 { // Its agent fetches the policy from those hosts.
+				_, err = host.MergeRegistryTask.Call(ctx, target, registry)
 			}
 		}
 		return description.HasAccounts, err

@@ -84,7 +84,7 @@ func RemoveHosts(ctx context.Context, network *apply.Executor, references []stri
 	if err := cmp.Or(uninstallHosts(ctx, network, network.NewHostGroup(current, addresses), force), context.Cause(ctx)); err != nil {
 		return removed, err
 	}
-	if err := forgetHosts(ctx, network, addresses); err != nil {
+	if err := forgetHosts(ctx, network, addresses, force); err != nil {
 		return removed, err
 	}
 	return removed, RemoveArchives(ctx, network, archiveNames)
@@ -116,7 +116,7 @@ func forgetHostAliases(ctx context.Context, network *apply.Executor, current *sp
 	if err != nil {
 		return nil, err
 	}
-	return collections.Filter(addresses, func(address string) bool { return remainingByAlias[address] == "" }), forgetHosts(ctx, network, slices.Collect(maps.Keys(remainingByAlias)))
+	return collections.Filter(addresses, func(address string) bool { return remainingByAlias[address] == "" }), forgetHosts(ctx, network, slices.Collect(maps.Keys(remainingByAlias)), true)
 }
 
 // resolveHosts returns the address of each reference.
@@ -224,8 +224,9 @@ func uninstallHosts(ctx context.Context, network *apply.Executor, group observe.
 }
 
 // forgetHosts removes the hosts at addresses, and their nodes, from the state. It tells the other hosts first,
-// because an interrupted command can be repeated only while this directory lists them.
-func forgetHosts(ctx context.Context, network *apply.Executor, addresses []string) error {
+// because an interrupted command can be repeated only while this directory lists them. Other directories read
+// the registries of hosts with nodes, so without force one of those must have stored the removal.
+func forgetHosts(ctx context.Context, network *apply.Executor, addresses []string, force bool) error {
 	forget := func(current *spec.State) error {
 		remaining := collections.Filter(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
 		if len(remaining) == 0 {
@@ -241,8 +242,13 @@ func forgetHosts(ctx context.Context, network *apply.Executor, addresses []strin
 		return err
 	} else if err := forget(planned); err != nil {
 		return err
-	} else if err := network.SendRegistry(ctx, planned, network.GroupAllHosts(planned).Addresses); err != nil {
+	}
+	failures := network.SendRegistry(ctx, planned, network.GroupAllHosts(planned).Addresses)
+	present := collections.Filter(planned.Nodes, spec.NodeEntry.IsPresent)
+	if err := context.Cause(ctx); err != nil {
 		return err
+	} else if !force && len(present) > 0 && !slices.ContainsFunc(present, func(entry spec.NodeEntry) bool { return failures[entry.Host] == nil }) {
+		return errors.New("no host with a node has stored the removal, so other directories cannot follow it: run the command again when one answers, or pass --force")
 	}
 	return updateHosts(ctx, network, forget)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -150,7 +151,7 @@ func TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped(t *testing.T) 
 	knownissue.ExpectFailure(t, "down-misses-unregistered-host", violation)
 }
 
-func TestDownNamesAHostThatOnlyOneRegistryLists(t *testing.T) {
+func TestDirectoryFollowsAHostThatOnlyOneRegistryLists(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t)
 	first, second, added := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
@@ -159,15 +160,33 @@ func TestDownNamesAHostThatOnlyOneRegistryLists(t *testing.T) {
 	require.NoError(t, addHosts(t.Context(), network, []string{added.address}))
 	current, err := network.ReadState()
 	require.NoError(t, err)
-	require.NoError(t, network.SendRegistry(t.Context(), current, []string{first.address}))
+	require.Empty(t, network.SendRegistry(t.Context(), current, []string{first.address}))
 
-	requireUncheckedShutdown(t, outdated, added.address)
+	runDown(t, outdated)
 	stored, err := outdated.ReadState()
 	require.NoError(t, err)
-	require.Len(t, stored.Hosts, 2, "one registry must not add a host")
+	require.Len(t, stored.Hosts, 3)
+}
 
-	require.NoError(t, addHosts(t.Context(), outdated, []string{added.address}))
-	runDown(t, outdated)
+func TestForgedRegistriesChangeNoHostOrName(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	agents := []*testAgent{startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})}
+	startOnAgents(t, network, 3, agents...)
+	expected, err := network.ReadState()
+	require.NoError(t, err)
+	forged := expected.Clone()
+	forged.DeleteNodes([]string{"n7"})
+	forged.SetHosts(append(slices.Clone(expected.Hosts[:2]), inventory.HostRecord{ID: "forged", Address: "127.0.0.1:1"}))
+	for _, stolen := range agents[:2] {
+		require.NoError(t, os.WriteFile(filepath.Join(stolen.options.RootDirectory, host.GenesisDirectoryName, "registry.json"), forged.Registry.Encode(), 0o600))
+	}
+
+	runDown(t, network)
+	stored, err := network.ReadState()
+	require.NoError(t, err)
+	require.Equal(t, expected.Hosts, stored.Hosts)
+	require.Equal(t, expected.Registry, stored.Registry)
 }
 
 func TestDirectoryFromBeforeARestoreChangesNoHostOrNode(t *testing.T) {

@@ -23,12 +23,12 @@ const (
 var errNoNetwork = errors.New("the host holds no network")
 
 // ReadRegistryTask returns the host's copy of the registry.
-var ReadRegistryTask = Task[struct{}, inventory.Registry]{Name: "read-registry", Run: func(_ context.Context, local *Local, _ struct{}) (inventory.Registry, error) {
+var ReadRegistryTask = Task[struct{}, inventory.SignedRegistry]{Name: "read-registry", Run: func(_ context.Context, local *Local, _ struct{}) (inventory.SignedRegistry, error) {
 	return local.readRegistry(), nil
 }}
 
 // MergeRegistryTask merges its request into the host's copy. A host without a network keeps none.
-var MergeRegistryTask = Task[inventory.Registry, struct{}]{Name: "merge-registry", Run: func(ctx context.Context, local *Local, registry inventory.Registry) (struct{}, error) {
+var MergeRegistryTask = Task[inventory.SignedRegistry, struct{}]{Name: "merge-registry", Run: func(ctx context.Context, local *Local, registry inventory.SignedRegistry) (struct{}, error) {
 	if err := local.runIfInstalled(ctx, func() error { return local.mergeRegistry(registry) }); !errors.Is(err, errNoNetwork) {
 		return struct{}{}, err
 	}
@@ -41,7 +41,7 @@ type NameClaim struct {
 	MinIndex uint64 `json:"min_index"`
 	Count    uint64 `json:"count"`
 	// Registry is merged first, so that no node exists on a host that only its own directory knows.
-	Registry inventory.Registry `json:"registry"`
+	Registry inventory.SignedRegistry `json:"registry"`
 }
 
 // ClaimNamesTask returns the first index of the lowest range that fits the claim. The host grants no index twice.
@@ -62,13 +62,13 @@ var ClaimNamesTask = Task[NameClaim, uint64]{Name: "claim-names", Run: func(ctx 
 	return firstIndex, err
 }}
 
-// ComputeRegistryDigest returns the NodeStatus.RegistryDigest of the result of inventory.Registry.Encode.
+// ComputeRegistryDigest returns the NodeStatus.RegistryDigest of the result of inventory.SignedRegistry.Encode.
 func ComputeRegistryDigest(encoded []byte) string { return chain.ComputeHash(encoded).String()[:16] }
 
-func (l *Local) readRegistry() inventory.Registry {
-	registry, err := statefile.ReadJSON[inventory.Registry](l.getPath(GenesisDirectoryName, registryFileName))
+func (l *Local) readRegistry() inventory.SignedRegistry {
+	registry, err := statefile.ReadJSON[inventory.SignedRegistry](l.getPath(GenesisDirectoryName, registryFileName))
 	if err != nil {
-		return inventory.Registry{}
+		return inventory.SignedRegistry{}
 	}
 	return registry
 }
@@ -76,13 +76,13 @@ func (l *Local) readRegistry() inventory.Registry {
 func (l *Local) readEncodedRegistry() []byte {
 	encoded, err := os.ReadFile(l.getPath(GenesisDirectoryName, registryFileName))
 	if err != nil {
-		return inventory.Registry{}.Encode()
+		return inventory.SignedRegistry{}.Encode()
 	}
 	return encoded
 }
 
 // mergeRegistry must be called under the host's lock.
-func (l *Local) mergeRegistry(other inventory.Registry) error {
+func (l *Local) mergeRegistry(other inventory.SignedRegistry) error {
 	if encoded := l.readRegistry().Merge(other).Encode(); !bytes.Equal(encoded, l.readEncodedRegistry()) {
 		return statefile.Write(l.Environment.Files, l.getPath(GenesisDirectoryName, registryFileName), encoded)
 	}

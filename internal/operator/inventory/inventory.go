@@ -31,9 +31,6 @@ type Inventory struct {
 	// SilentHosts maps each host that may hold validators, and did not answer, to the cause. It may
 	// hold nodes that are not in Nodes.
 	SilentHosts map[string]string
-	// UnconfirmedHosts has the addresses that the directory lacks, and that fewer than RegistryWitnessCount registries
-	// list. They may be forged, so no command calls them.
-	UnconfirmedHosts []string
 	// IsDeletionStarted means that this directory has begun to delete the network.
 	IsDeletionStarted bool
 }

@@ -9,8 +9,8 @@ import (
 	"rowena.example/snownet/internal/platform/interval"
 )
 
-// Registry records which hosts a network has, and which of its nodes are gone for good. Every host and every
-// operator's directory keeps a copy, and merging them in any order gives the same result. No method modifies a map or a slice.
+// Registry records which hosts a network has, and which of its nodes are gone for good. Every operator's directory keeps
+// a copy, every host a SignedRegistry, and merging them in any order gives the same result. No method modifies a map or a slice.
 type Registry struct {
 	// Hosts is indexed by HostRecord.ID.
 	Hosts map[string]Registration `json:"hosts,omitempty"`
@@ -50,46 +50,6 @@ func (r Registry) Merge(other Registry) Registry {
 		}
 	}
 	return Registry{hosts, interval.Merge(r.Drained, other.Drained), interval.Merge(r.Deleted, other.Deleted)}
-}
-
-// RegistryWitnessCount hosts must have a host's entry, so that no single one decides which hosts an operator controls.
-const RegistryWitnessCount = 2
-
-// MergeCopies returns the union of some hosts' copies, without the entries of hosts that fewer than RegistryWitnessCount have.
-// If fewer copies than that list any host, they count.
-func MergeCopies(copies []Registry) (merged Registry) {
-	type hostEntry struct {
-		hostID string
-		Registration
-	}
-	counts, witnessCount := map[hostEntry]int{}, 0
-	for _, stored := range copies {
-		witnessCount += min(1, len(stored.Hosts))
-		for hostID, entry := range stored.Hosts {
-			counts[hostEntry{hostID, entry}]++
-		}
-	}
-	for _, stored := range copies {
-		stored.Hosts = maps.Clone(stored.Hosts)
-		maps.DeleteFunc(stored.Hosts, func(hostID string, entry Registration) bool {
-			return counts[hostEntry{hostID, entry}] < min(RegistryWitnessCount, witnessCount)
-		})
-		merged = merged.Merge(stored)
-	}
-	return merged
-}
-
-// ListUnconfirmedHosts returns the addresses that records lacks, and that the union of r and copies lists as not removed.
-func (r Registry) ListUnconfirmedHosts(records []HostRecord, copies []Registry) (addresses []string) {
-	for _, stored := range copies {
-		r = r.Merge(stored)
-	}
-	for _, record := range r.UpdateHosts(records) {
-		if record.IsFromRegistry && !slices.ContainsFunc(records, func(other HostRecord) bool { return other.Address == record.Address }) {
-			addresses = append(addresses, record.Address)
-		}
-	}
-	return addresses
 }
 
 // Encode returns the same JSON for equal registries.

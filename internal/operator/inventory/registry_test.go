@@ -72,21 +72,36 @@ func TestHostThatWasSilentDuringAnAttachFollowsItsRemoval(t *testing.T) {
 	require.Equal(t, records[:1], registry.RegisterHosts(records, records[:1]).UpdateHosts(attached))
 }
 
-func TestOneCopyMakesANewHostUnconfirmedButNotARemovedOne(t *testing.T) {
-	records := []HostRecord{newHostRecord(0), newHostRecord(1)}
-	original := Registry{}.RegisterHosts(nil, records[:1])
-	extended := original.RegisterHosts(records[:1], records)
-	require.Equal(t, []string{records[1].Address}, original.ListUnconfirmedHosts(records[:1], []Registry{original, extended}))
-	require.Empty(t, extended.RegisterHosts(records, records[:1]).ListUnconfirmedHosts(records[:1], []Registry{extended}))
+func TestOnlyEntriesWithTheOperatorsTagAreVerified(t *testing.T) {
+	key, records := RegistryKey("operators"), []HostRecord{newHostRecord(0), newHostRecord(1)}
+	registry := Registry{Drained: NameSet{}.Add("n1"), Deleted: NameSet{}.Add("n2")}.RegisterHosts(nil, records)
+	require.Equal(t, registry, key.Verify(key.Sign(registry)))
+	require.Equal(t, registry, RegistryKey(nil).Verify(key.Sign(registry)))
+	require.Equal(t, "{}", string(key.Verify(RegistryKey("host").Sign(registry)).Encode()))
+
+	edited := key.Sign(registry)
+	edited.Drained, edited.Deleted = edited.Deleted, edited.Drained
+	removal := edited.Hosts[records[0].ID]
+	edited.Hosts["copied"], removal.IsRemoved = removal, true
+	edited.Hosts[records[0].ID] = removal
+	require.Equal(t, Registry{}.RegisterHosts(nil, records[1:]), key.Verify(edited))
 }
 
-func TestOneHostsCopyChangesNoHost(t *testing.T) {
-	records := []HostRecord{newHostRecord(0), newHostRecord(1), newHostRecord(2)}
-	registry := Registry{}.RegisterHosts(nil, records)
-	changedRecords := []HostRecord{records[2], newHostRecord(3)}
-	changed := registry.RegisterHosts(records, changedRecords)
-	require.Equal(t, records, MergeCopies([]Registry{registry, registry, changed}).UpdateHosts(records))
-	for _, copies := range [][]Registry{{registry, changed, changed}, {changed, {}}} {
-		require.Len(t, MergeCopies(copies).UpdateHosts(records), len(changedRecords))
-	}
+func TestHostMergesSignedCopiesAsADirectoryDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key := RegistryKey("operators")
+		var expected Registry
+		var stored SignedRegistry
+		for range rapid.IntRange(1, 8).Draw(t, "copy count") {
+			record := newHostRecord(rapid.IntRange(0, 2).Draw(t, "host"))
+			entry := Registration{Address: record.Address, Version: rapid.Uint64Max(2).Draw(t, "version"), IsRemoved: rapid.Bool().Draw(t, "is removed")}
+			sent := Registry{Hosts: map[string]Registration{record.ID: entry}}
+			for _, index := range rapid.SliceOf(rapid.IntRange(0, 12)).Draw(t, "indexes") {
+				sent.Deleted = sent.Deleted.Add(fmt.Sprint("n", index))
+			}
+			expected, stored = expected.Merge(sent), stored.Merge(key.Sign(sent))
+			require.Equal(t, expected.Encode(), key.Verify(stored).Encode())
+		}
+		require.Equal(t, key.Sign(expected).Encode(), stored.Merge(key.Sign(expected)).Encode(), "the digests agree after a publication")
+	})
 }

@@ -175,11 +175,8 @@ func (o *Observer) QueryNodes(ctx context.Context, names []string, limits Status
 	} else if err := spec.GetStopWatch(ctx).CheckReports(requestedAt, reports); err != nil {
 		return observed, cmp.Or(o.CheckNotCanceled(ctx), err)
 	}
-	if namesByHost == nil {
-		var hasChanged bool
-		if hasChanged, observed.UnconfirmedHosts = o.followRegistry(ctx, current, reports, failures, limits.HostTimeout); hasChanged {
-			return o.QueryNodes(ctx, names, limits)
-		}
+	if namesByHost == nil && o.followRegistry(ctx, current, reports, failures, limits.HostTimeout) {
+		return o.QueryNodes(ctx, names, limits)
 	}
 	observed.RegistryDigests = map[string]string{}
 	for address, hostReports := range reports {

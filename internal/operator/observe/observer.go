@@ -26,7 +26,7 @@ type Observer struct {
 	timedOutHosts sync.Map
 	lastGenesis   atomic.Pointer[chain.Genesis]
 	// registriesByDigest has the hosts' registries that the last observation has read.
-	registriesByDigest atomic.Pointer[map[string]inventory.Registry]
+	registriesByDigest atomic.Pointer[map[string]inventory.SignedRegistry]
 	// disputedHeights holds each height for which recordDisagreement has written an event.
 	disputedHeights sync.Map
 }

@@ -20,7 +20,7 @@ import (
 //
 // A command that speaks for the whole network keeps this invariant: each of those hosts and validators has shown the
 // command's effect, or the operator has given it up, or the command names it and fails. It checks that before an irreversible
-// step. The ones that it cannot reach are the result's SilentHosts and UnconfirmedHosts, and its Nodes that are Unmanaged.
+// step. The ones that it cannot reach are the result's SilentHosts, and its Nodes that are Unmanaged.
 func (o *Observer) QueryWholeNetwork(ctx context.Context, limits StatusLimits) (Observation, error) {
 	observed, err := o.QueryNodes(ctx, nil, limits)
 	if err != nil {
@@ -61,27 +61,31 @@ func getRegistryDigest(reports []host.NodeStatus) string {
 
 // followRegistry applies the registries of the hosts in reports to the stored state, and reports whether its hosts
 // or nodes have changed. It adds to failures each host that has not given its registry, or that cannot be recorded.
-// unconfirmedHosts is the value of inventory.Inventory.UnconfirmedHosts.
-func (o *Observer) followRegistry(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (hasChanged bool, unconfirmedHosts []string) {
+func (o *Observer) followRegistry(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) (hasChanged bool) {
 	if len(current.Hosts) == 0 {
-		return false, nil
+		return false
 	}
-	copies := o.readRegistries(ctx, current, reports, failures, timeout)
-	merged := inventory.MergeCopies(copies)
+	key, keyErr := o.DeriveRegistryKey(current)
+	var merged inventory.Registry
+	for _, signed := range o.readRegistries(ctx, current, key.Sign(current.Registry), reports, failures, timeout) {
+		merged = merged.Merge(key.Verify(signed))
+	}
 	isRecordMissing := func(entry spec.NodeEntry) bool {
 		hostReports, hasAnswered := reports[entry.Host]
 		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name })
 	}
 	updated := current.Clone()
 	hasChanged = updated.ApplyRegistry(merged, isRecordMissing)
-	unconfirmedHosts = updated.Registry.ListUnconfirmedHosts(updated.Hosts, copies)
 	if !hasChanged && bytes.Equal(updated.Registry.Encode(), current.Registry.Encode()) {
-		return false, unconfirmedHosts
+		return false
 	}
-	err := o.UpdateState(ctx, func(latest *spec.State) error {
-		latest.ApplyRegistry(merged, isRecordMissing)
-		return nil
-	})
+	err := keyErr // The entries are then unverified.
+	if err == nil {
+		err = o.UpdateState(ctx, func(latest *spec.State) error {
+			latest.ApplyRegistry(merged, isRecordMissing)
+			return nil
+		})
+	}
 	if err != nil {
 		o.ReportProgress("record the changes of other operators: %v", err)
 		for _, record := range updated.Hosts {
@@ -90,50 +94,53 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 			}
 		}
 	}
-	return hasChanged && err == nil, unconfirmedHosts
+	return hasChanged && err == nil
 }
 
-// readRegistries returns the hosts' registries, for inventory.MergeCopies. It asks one host for each digest.
-func (o *Observer) readRegistries(ctx context.Context, current *spec.State, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) []inventory.Registry {
-	ownDigest, known, group := host.ComputeRegistryDigest(current.Registry.Encode()), map[string]inventory.Registry{}, o.NewHostGroup(current, nil)
-	var cached map[string]inventory.Registry
+// readRegistries returns the hosts' registries, by their digest. It asks one host for each unknown digest, and then all
+// hosts with a digest whose registry it still lacks, so that no host can hide the copy of another.
+func (o *Observer) readRegistries(ctx context.Context, current *spec.State, own inventory.SignedRegistry, reports map[string][]host.NodeStatus, failures map[string]error, timeout time.Duration) map[string]inventory.SignedRegistry {
+	known := map[string]inventory.SignedRegistry{host.ComputeRegistryDigest(own.Encode()): own}
+	var cached map[string]inventory.SignedRegistry
 	if stored := o.registriesByDigest.Load(); stored != nil {
 		cached = *stored
 	}
-	addresses, isVisited := slices.Sorted(maps.Keys(reports)), map[string]bool{"": true, ownDigest: true}
+	addresses, addressesByDigest := slices.Sorted(maps.Keys(reports)), map[string][]string{}
 	for _, address := range addresses {
 		digest := getRegistryDigest(reports[address])
 		if registry, isCached := cached[digest]; isCached {
 			known[digest] = registry
-		} else if !isVisited[digest] {
-			group.Addresses, isVisited[digest] = append(group.Addresses, address), true
+		} else if digest != "" {
+			addressesByDigest[digest] = append(addressesByDigest[digest], address)
 		}
+	}
+	readFrom := func(addresses []string) {
+		registries, readFailures := CallHosts(ctx, o.NewHostGroup(current, addresses), timeout, func(ctx context.Context, _ string, target host.Host) (inventory.SignedRegistry, error) {
+			return host.ReadRegistryTask.Call(ctx, target, struct{}{})
+		})
+		for _, registry := range registries {
+			known[host.ComputeRegistryDigest(registry.Encode())] = registry
+		}
+		for address, err := range readFailures {
+			if !agent.IsAnswer(err) { // An agent of an earlier release keeps no registry.
+				failures[address] = err
+			}
+		}
+	}
+	readUnknown := func(choose func(holders []string) []string) {
+		var chosen []string
+		for digest, holders := range addressesByDigest {
+			if _, isKnown := known[digest]; !isKnown {
+				chosen = append(chosen, choose(holders)...)
+			}
+		}
+		readFrom(chosen)
 	}
 	if !slices.ContainsFunc(addresses, func(address string) bool { return len(reports[address]) > 0 }) {
-		group.Addresses = addresses // All nodes may have moved to hosts that this directory lacks.
+		readFrom(addresses) // All nodes may have moved to hosts that this directory lacks.
 	}
-	registries, readFailures := CallHosts(ctx, group, timeout, func(ctx context.Context, _ string, target host.Host) (inventory.Registry, error) {
-		return host.ReadRegistryTask.Call(ctx, target, struct{}{})
-	})
-	for address, err := range readFailures {
-		if !agent.IsAnswer(err) { // An agent of an earlier release keeps no registry.
-			failures[address] = err
-		}
-	}
-	countsByDigest := map[string]int{}
-	for _, address := range addresses {
-		digest := getRegistryDigest(reports[address])
-		if registry, isRead := registries[address]; isRead {
-			digest = host.ComputeRegistryDigest(registry.Encode())
-			known[digest] = registry
-		}
-		countsByDigest[digest]++
-	}
-	known[ownDigest] = current.Registry
-	var copies []inventory.Registry
-	for digest, registry := range known {
-		copies = append(copies, slices.Repeat([]inventory.Registry{registry}, min(countsByDigest[digest], inventory.RegistryWitnessCount))...)
-	}
+	readUnknown(func(holders []string) []string { return holders[:1] })
+	readUnknown(func(holders []string) []string { return holders[1:] })
 	o.registriesByDigest.Store(&known)
-	return copies
+	return known
 }

@@ -28,19 +28,8 @@ func CheckShutdownIsComplete(whole inventory.Inventory) error {
 	} else if names := inventory.ListNames(whole.Filter(isOnUnlistedHost)); len(names) > 0 {
 		return fmt.Errorf("%w: no listed host controls %s. Add their hosts with 'snownet up --hosts', and run 'snownet down' again",
 			ErrUnchecked, inventory.FormatNames(names))
-	} else if err := CheckHostsAreConfirmed(whole.UnconfirmedHosts); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnchecked, err)
 	}
 	return checkRecordsExist(whole)
-}
-
-// CheckHostsAreConfirmed fails unless unconfirmedHosts, the value of inventory.Inventory.UnconfirmedHosts, is empty.
-func CheckHostsAreConfirmed(unconfirmedHosts []string) error {
-	if len(unconfirmedHosts) == 0 {
-		return nil
-	}
-	return fmt.Errorf("only one host's registry lists %s, which this command has not called. If an operator has added it, add it here with 'snownet up --hosts', "+
-		"and run the command again. Otherwise that registry is forged: revoke its host's credential", inventory.FormatNames(unconfirmedHosts))
 }
 
 // checkRecordsExist fails unless the hosts have a record of each present node, and the network has one. A host without the record

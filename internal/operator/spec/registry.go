@@ -1,11 +1,38 @@
 package spec
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
 )
+
+// DeriveRegistryKey returns the key of the registry of s, or nil in a viewer's directory. It derives from the account seed,
+// which outlasts every rotation and reaches no host. A restore changes it, so the earlier network's entries do not count.
+func (d *Directory) DeriveRegistryKey(s *State) (inventory.RegistryKey, error) {
+	if d.IsViewer() {
+		return nil, nil
+	}
+	seed, err := d.GetAccountSeed()
+	if err != nil {
+		return nil, fmt.Errorf("the registry of hosts needs the account seed: %w", err)
+	}
+	return hkdf.Key(sha256.New, seed[:], s.GenesisHash[:], fmt.Sprint("snownet registry 1, epoch ", s.Settings.RestoredEpoch), sha256.Size)
+}
+
+// SignRegistry returns the registry of s for the hosts. Without the account seed it reports that, and returns an empty
+// one: nodes must still start and drain, and a change of the hosts fails for the operator file anyway.
+func (d *Directory) SignRegistry(s *State) inventory.SignedRegistry {
+	key, err := d.DeriveRegistryKey(s)
+	if err != nil {
+		d.ReportProgress("%v", err)
+		return inventory.SignedRegistry{}
+	}
+	return key.Sign(s.Registry)
+}
 
 // SetHosts is this directory's own change of its hosts. It forgets the nodes of those that are gone.
 func (s *State) SetHosts(records []inventory.HostRecord) {

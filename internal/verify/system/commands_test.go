@@ -437,7 +437,7 @@ func (w *world) removeHost(random *rand.Rand, host *computer) {
 		return nil
 	}
 	planned.handleExit = func(finished *command) {
-		// The remedy for the known issue host-removal-not-published.
+		// The few hosts that have stored the removal may lose their disks in this episode.
 		if strings.Contains(finished.stderr.String(), "registry was not stored") {
 			w.changeEpisode(func(e *episodeState) {
 				e.unfinishedCommands = append(e.unfinishedCommands, func() { w.startCommand(planned.operator, "up", "--timeout=30s").wait() })

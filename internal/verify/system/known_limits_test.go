@@ -32,39 +32,3 @@ func TestDrainOfAnUnmountedNodeThatAnotherDirectoryHasAdded(t *testing.T) {
 		require.ErrorContains(t, violation, "there is no node")
 	}
 }
-
-func TestHostRemovalWhileAllOtherHostsAreOffReachesAnotherDirectory(t *testing.T) {
-	t.Parallel()
-	var violation error
-	require.Nil(t, runWorld(t, agentSeed, func(w *world) {
-		w.resetEpisode(2)
-		defer w.exemptFromLatency()()
-		others, removed := w.listHosts(false), w.addHost(w.random)
-		w.sleep(time.Second)
-		for _, operator := range w.operators {
-			w.requireCommand(operator, "up", "--hosts", w.writeHostsFile(operator))
-		}
-		for _, host := range others {
-			host.heldOffCount.Add(1)
-			host.CutPower()
-		}
-		w.requireCommand(w.operators[1], "host", "remove", removed.getAgentAddress())
-		removed.isListed.Store(false)
-		w.retireHost(removed)
-		for _, host := range others {
-			host.heldOffCount.Add(-1)
-		}
-		w.waitForAgents(others)
-		w.sleep(stopCheckDelay)
-		w.startCommand(w.operators[0], "status").wait()
-		if w.isHostRecorded(w.operators[0], removed) {
-			violation = errors.New("the other directory still lists the removed host")
-		}
-		w.requireCommand(w.operators[1], "up")
-		w.requireCommand(w.operators[0], "status")
-		if w.isHostRecorded(w.operators[0], removed) {
-			w.fail("command", "'up' has not published the removal of %s", removed.getAgentAddress())
-		}
-	}))
-	knownissue.ExpectFailure(t, "host-removal-not-published", violation)
-}
