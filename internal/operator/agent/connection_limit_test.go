@@ -4,19 +4,25 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/descriptors"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestAgentClosesTheOldestSilentConnectionAtItsLimit(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &Server{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), logger: slog.New(slog.DiscardHandler)}
+	root := t.TempDir()
+	options := host.Options{RootDirectory: root, CredentialFile: filepath.Join(root, "credential.pem"), CredentialUpdateFile: filepath.Join(root, credentialUpdateFileName)}
+	require.NoError(t, credential.NewOwner().IssueHost(credential.SharedHostName).Write(vfs.OS{}, options.CredentialFile))
+	server := &Server{local: host.NewLocal(options), logger: slog.New(slog.DiscardHandler)}
 	exited := make(chan error, 1)
 	go func() { exited <- server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { <-exited })

@@ -91,11 +91,15 @@ func (s *Server) offerPolicy(ctx context.Context, own *credential.Credential, se
 	}
 }
 
-// discardEarlierCertificate keeps the root directory from holding the key of a credential that the host no longer uses.
-func (s *Server) discardEarlierCertificate() {
+// maintainCredentialFiles keeps space for a revocation on a full disk, and keeps the root directory from holding the key
+// of a credential that the host no longer uses.
+func (s *Server) maintainCredentialFiles() {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	own := s.getCredential()
+	if err := s.local.ReserveCredentialSpace(own); err != nil {
+		s.logger.Debug("reserve space for the credential", "error", err)
+	}
 	if stored, err := s.local.ReadCredentialUpdate(); err == nil && stored.IsSameLineage(own) && stored.GetHolder() != own.GetHolder() {
 		if err := s.local.WriteCredentialUpdate(own); err != nil {
 			s.logger.Warn("replace the earlier certificate", "error", err)
@@ -153,8 +157,8 @@ func (s *Server) fetchPolicyFromRegistry(ctx context.Context, peerCount int, tim
 
 func (s *Server) followPolicy(ctx context.Context) {
 	var servedCredentials sync.Map
-	for s.discardEarlierCertificate(); clock.Sleep(ctx, fetchInterval); {
-		s.discardEarlierCertificate()
+	for s.maintainCredentialFiles(); clock.Sleep(ctx, fetchInterval); {
+		s.maintainCredentialFiles()
 		s.fetchPolicyFromRegistry(ctx, 1, fetchTimeout)
 		if own := s.getCredential(); !own.IsRotating() {
 			s.offerPolicy(ctx, own, &servedCredentials)

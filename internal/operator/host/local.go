@@ -119,7 +119,14 @@ func (l *Local) getPath(elements ...string) string {
 
 // WriteCredentialUpdate replaces Options.CredentialUpdateFile.
 func (l *Local) WriteCredentialUpdate(updated *credential.Credential) error {
-	return updated.Write(l.Environment.Files, l.options.CredentialUpdateFile)
+	return statefile.WriteReserved(l.Environment.Files, l.options.CredentialUpdateFile, updated.Encode())
+}
+
+// ReserveCredentialSpace lets WriteCredentialUpdate store the successors of own on a full disk.
+func (l *Local) ReserveCredentialSpace(own *credential.Credential) error {
+	// A rotation adds about 4 KiB, and a grant about 200 bytes.
+	const growthBytes = 16 << 10
+	return statefile.ReserveSpace(l.Environment.Files, l.options.CredentialUpdateFile, len(own.Encode())+growthBytes)
 }
 
 // HasNodes reports whether a node has been created since the last Uninstall.

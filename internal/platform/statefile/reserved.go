@@ -23,7 +23,7 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// GetSparePath returns the file in which WriteJSONReserved keeps space for path.
+// GetSparePath returns the file in which WriteJSONReserved and ReserveSpace keep space for path.
 func GetSparePath(path string) string {
 	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".spare")
 }
@@ -53,6 +53,31 @@ func WriteJSONReserved(files vfs.FileSystem, path string, value any) error {
 	return nil
 }
 
+// ReserveSpace lets WriteReserved store up to size bytes at path on a full disk, any number of times, even if path
+// does not exist yet. The caller excludes the writers of path.
+func ReserveSpace(files vfs.FileSystem, path string, size int) (err error) {
+	for _, sparePath := range []string{GetSparePath(path), getNextSparePath(path)} {
+		if spare, statErr := os.Stat(sparePath); statErr != nil || spare.Size() < int64(size) {
+			err = errors.Join(err, Replace(files, sparePath, privateMode, func(file Output) error {
+				_, err := file.Write(prepareOverwritable(file.path, make([]byte, size+spareSlack)))
+				return err
+			}))
+		}
+	}
+	return err
+}
+
+// WriteReserved is Write, but uses the space of ReserveSpace on a full disk. The file then ends with spaces.
+func WriteReserved(files vfs.FileSystem, path string, data []byte) error {
+	err := Write(files, path, data)
+	if IsDiskFull(err) && swapWithSpare(files, path, data) == nil {
+		return nil
+	}
+	return err
+}
+
+func getNextSparePath(path string) string { return GetSparePath(path) + ".next" }
+
 // prepareOverwritable returns the contents with which the empty file at path can be overwritten on a full disk.
 func prepareOverwritable(path string, data []byte) []byte {
 	if disableCopyOnWrite(path) {
@@ -72,8 +97,8 @@ func createSpare(files vfs.FileSystem, path string, size int) error {
 	return WriteUnsynced(files, path, prepareOverwritable(path, make([]byte, size)))
 }
 
-// swapWithSpare makes the spare file, filled with data, the file at path. The previous file at path
-// becomes the spare. Trailing spaces keep the spare's blocks allocated.
+// swapWithSpare makes the spare file, filled with data, the file at path. The second spare, or else the
+// previous file at path, becomes the spare. Trailing spaces keep the spare's blocks allocated.
 func swapWithSpare(files vfs.FileSystem, path string, data []byte) error {
 	sparePath := GetSparePath(path)
 	spare, err := files.Open(sparePath, vfs.ReadWrite)
@@ -87,11 +112,10 @@ func swapWithSpare(files vfs.FileSystem, path string, data []byte) error {
 	if err := errors.Join(err, spare.Sync(), spare.Close()); err != nil {
 		return err
 	}
-	previousPath := sparePath + ".next"
-	_ = files.Remove(previousPath) // An interrupted swap leaves it behind.
-	isLinked := files.Link(path, previousPath) == nil
-	if err := vfs.RenameDurably(files, sparePath, path); err != nil || !isLinked {
+	nextPath := getNextSparePath(path) // An interrupted swap leaves it behind too, as a link to path.
+	hasNext := Exists(nextPath) || files.Link(path, nextPath) == nil
+	if err := vfs.RenameDurably(files, sparePath, path); err != nil || !hasNext {
 		return err
 	}
-	return files.Rename(previousPath, sparePath)
+	return files.Rename(nextPath, sparePath)
 }

@@ -26,3 +26,21 @@ func TestSwapReusesTheBlocksOfTwoFiles(t *testing.T) {
 		require.Equal(t, value, actual)
 	}
 }
+
+func TestReservedSpaceOutlastsSwapsOfAMissingOrSmallFile(t *testing.T) {
+	const size = 10_000
+	for _, hasFile := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "state")
+		if hasFile {
+			require.NoError(t, Write(vfs.OS{}, path, []byte("small")))
+		}
+		require.NoError(t, ReserveSpace(vfs.OS{}, path, size))
+		for _, value := range []string{"first", "second", "third"} {
+			require.NoError(t, swapWithSpare(vfs.OS{}, path, []byte(value)))
+			stored, err := ReadSecret(path)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(stored), size)
+			require.Equal(t, value, strings.TrimSpace(string(stored)))
+		}
+	}
+}

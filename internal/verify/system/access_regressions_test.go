@@ -275,10 +275,27 @@ func TestSharedCredentialIsRevokedOnlyOnceNoNodeUsesIt(t *testing.T) {
 	})
 }
 
+func TestFullHostAppliesRevocationsAndRotations(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		owner := a.owners[0]
+		names := []string{a.issueClient(owner), a.listSpareNames()[0]}
+		defer a.fillDisk(a.listHosts(false)[validatorHostCount-1])()
+		for _, name := range names {
+			a.requireCommand(owner, "credential", "revoke", name)
+			a.recordRevocation(name)
+			a.checkRefusals()
+		}
+		a.requireCommand(owner, "credential", "rotate")
+	})
+}
+
 func TestOwnerDrainsAndStopsAFullHostThatMissedARotation(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		host := a.listHosts(false)[validatorHostCount-1]
 		defer a.fillDisk(host)()
+		a.requireSuccess(host.ChangeDisk(func() error { // An agent of release 4 keeps no spare.
+			return os.Remove(statefile.GetSparePath(filepath.Join(host.directory, "credential-update.pem")))
+		}))
 		a.requireRefusal(a.owners[0], host.getAgentAddress(), "credential", "rotate")
 		a.requireCommand(a.owners[0], "drain", fmt.Sprint("n", validatorHostCount-1))
 		a.requireCommand(a.owners[0], "down")
