@@ -2,3 +2,44 @@
 
 **Question.** Every validator now verifies every signature, and that mode has never run on the [full network](full-network-runs.md). At 5,000/s, at 30,000/s and at the first rate that fails, are its machines
 busy, waiting, or held up by a few? One machine cannot run 2,000 validators, and has neither stolen time nor tunnels. The answer sets the order of the work on speed.
+
+## Before the changes
+
+2,000 validators on 496 Zen 4 machines with IFMA, `ba58f446` with its default `--verify all`, 1,000,000 accounts, Zipf senders and 3% double-spends. Each column is one run of 12 s.
+These machines were poor: the hypervisor took over 30% from a tenth of them. Times are in ms.
+
+| | 5,000/s | 15,000/s, the first rate that fails | 30,000/s |
+| --- | --- | --- | --- |
+| A client waits: p50/p99/slowest | 261/524/1,076 | 582/**1,309**/1,810 | 2,216/**6,996**/**8,529**, and 22,500/s are answered |
+| The limit, and the median as a multiple of it | 75, 3.5 times | 75, 7.8 times | 75, 30 times |
+| From the submission to a block, mean | 114 | 265 | 1,690 |
+| After its build, the median block has reached half, 90% and all of the validators | 38/61/3,261 | 52/100/4,097 | 244/598/5,972 |
+| They have verified it | 46/76/6,416 | 96/191/10,075 | 554/1,554/10,927 |
+| They have locked it (a straggler accepts without a lock) | 51/84/3,280 | 104/207/6,001 | 573/1,533/8,638 |
+| They have accepted it (most have no waiting client) | 733/935/6,643 | 1,014/1,322/10,485 | 1,524/2,163/11,653 |
+| The least busy 90% of the machines: computing (the validators' user time) | 17% | 30% | 42% |
+| Sending and writing (their system time, and the tunnel) | 12% | 12% | 18% |
+| Waiting for the disk | 0.3% | 0.4% | 0.2% |
+| Stolen by the hypervisor | 5% | 5% | 10% |
+| Other work (interrupts, the kernel's threads, the agent and the sampler) | 11% | 11% | 14% |
+| Idle, waiting for a block or for answers | 55% | 41% | 16% |
+| The busiest tenth: busy, and the stolen part | 86%, 41% | 93%, 30% | 100%, 21% |
+| Demotions | 0 | 1 | 1 |
+| Audit | Pass | Pass | P3 fails, and P2 is `unchecked` |
+| Release 4 (`budgeted`) on the same machines | 250/488/655 | | 450/999/1,582, and at 40,000/s 593/**1,938**/**2,456** |
+
+**Method.** The latency's limit is the way to the proposer, on to the farthest site, and back to the entry validator. `explain --heights` gives the blocks' stages, and `stage_duration_seconds` the wait for a block.
+Each machine's `/proc` was read once a second. The rate's limit is the time of one signature check on each machine (2.1 µs) and four executions (0.5 µs each) in the 65% of a core that the fixed work leaves, or about 160,000/s.
+
+**Why the last ones were last.** They were slower machines, and had no more work than others. Six or seven machines were saturated even at 5,000/s, with the same user time as the rest, and stayed 3 to 10 s behind.
+A few others received late without being busy, and two of them added 15 ms to the mean lock by relaying.
+
+**What follows.**
+
+- At 30,000/s the machines are busy, and signatures are 52% of a validator's profile. So one check on each machine comes first.
+- Without signatures, release 4's profile at 40,000/s has execution at 20%, system calls at 14%, the history's append at 9%, the log at 9% and SHA-256 at 8%. Those are next.
+- Release 4 fails at 40,000/s with the median machine 42% idle. There the slow machines decide: the way to a late lock spends 199 of 297 ms in `receive`, mostly at relays.
+- At 5,000/s the machines mostly wait. Of 261 ms, 114 pass before the block, and about 60 after the 90th percentile of the locks.
+- The audit left P2 `unchecked` in four of six runs, because a node that was catching up had passed the last block that the audit had read.
+
+This agrees with the planned order. The round used 116 core-hours.
