@@ -106,7 +106,7 @@ type Parameters struct {
 	Depth             uint64  `json:"depth"`
 	SnapshotInterval  uint64  `json:"snapshot_interval"`
 	EvictionTimeoutMs int     `json:"eviction_timeout_ms"`
-	Verify            string  `json:"verify,omitempty" enum:"budgeted,all"`
+	Verify            string  `json:"verify,omitempty" enum:"shared,all,budgeted"`
 	SignatureBudget   int     `json:"signature_budget,omitempty"`
 }
 
@@ -168,7 +168,7 @@ type Status struct {
 	Collectors []string `json:"collectors,omitempty"`
 
 	Demotions        []Demotion        `json:"demotions,omitempty" doc:"The proposers that this node passes over, oldest first."`
-	Verify           string            `json:"verify,omitempty" doc:"The node's mode of signature checks: budgeted or all."`
+	Verify           string            `json:"verify,omitempty" doc:"The node's mode of signature checks: shared, all or budgeted."`
 	ReliesOnVerdicts bool              `json:"relies_on_verdicts,omitempty" doc:"Whether the rate exceeds the signature budget, so that the node leaves signatures to its peers' verdicts."`
 	Forgeries        []Forgery         `json:"forgeries,omitempty" doc:"Up to 16 invalid signatures on which three machines had issued verdicts, which is outside the fault model. Oldest first."`
 	InvalidProposals []InvalidProposal `json:"invalid_proposals,omitempty" doc:"The last invalid block of each of up to 16 proposers, oldest first. Unlike demotions, these do not expire."`

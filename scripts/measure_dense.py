@@ -31,7 +31,7 @@ WARM_UP_SECONDS = 2
 STEAL_PERIOD_SECONDS = 0.02
 STEAL_REDRAW_SECONDS = 5
 REPORTED_COUNTERS: tuple[str, ...] = ("demotions", "resent_transfers", "refused_transfers", "route_timeouts", "relay_timeouts", "fetch_requests", "later_ballots")
-REPORTED_COUNTERS += ("verified_signatures", "covered_signatures", "verdict_timeouts", "incomplete_verdicts")
+REPORTED_COUNTERS += ("verified_signatures", "shared_signatures", "sharing_timeouts", "covered_signatures", "verdict_timeouts", "incomplete_verdicts")
 
 
 @dataclass

@@ -67,6 +67,9 @@ func NewGenesis(parameters Parameters, accounts Accounts, validators []Validator
 
 // NewGenesisWithExternalAccounts is NewGenesis with Genesis.ExternalAccounts.
 func NewGenesisWithExternalAccounts(parameters Parameters, accounts Accounts, validators []Validator, externalAccounts string) (*Genesis, error) {
+	if parameters.Verify == VerifyShared {
+		parameters.Verify = ""
+	}
 	genesis := Genesis{
 		Version: genesisVersion, ExternalAccounts: externalAccounts, Parameters: parameters, Validators: validators,
 		AccountCount: accounts.Count(), AccountsHash: ComputeHash(accounts),

@@ -30,24 +30,32 @@ const (
 type Verification string
 
 const (
+	// VerifyShared is the default: up to four validators of one machine and build rely on one check. See journal/shared-checks.md.
+	VerifyShared Verification = "shared"
 	// VerifyBudgeted lets validators of one build divide the signatures above Parameters.SignatureBudget, which raises the
-	// peak rate by about half, or doubles it without IFMA. It is off because wrong verdicts of three machines then get a
-	// forgery accepted. Turn it on to rehearse rates that VerifyAll does not carry. See journal/signature-verdicts.md.
+	// peak rate, most of all without IFMA. It is off because wrong verdicts of three machines then get a
+	// forgery accepted. Turn it on to rehearse rates that VerifyShared does not carry. See journal/signature-verdicts.md.
 	VerifyBudgeted Verification = "budgeted"
-	// VerifyAll is the default: every validator verifies every signature, so no number of wrong verdicts matters.
+	// VerifyAll makes every validator verify every signature itself. It is off because that costs a machine up to four
+	// times the CPU time. Turn it on to measure a validator's cost on a machine of its own. See journal/shared-checks.md.
 	VerifyAll Verification = "all"
 )
 
 // Validate returns an error unless v is empty or a known mode.
 func (v Verification) Validate() error {
-	if v != "" && v != VerifyBudgeted && v != VerifyAll {
-		return fmt.Errorf("verify %q must be %q or %q", v, VerifyBudgeted, VerifyAll)
+	if v != "" && v != VerifyShared && v != VerifyAll && v != VerifyBudgeted {
+		return fmt.Errorf("verify %q must be %q, %q or %q", v, VerifyShared, VerifyAll, VerifyBudgeted)
 	}
 	return nil
 }
 
-// Resolve returns the mode of a validator that is configured with v.
-func (v Verification) Resolve() Verification { return cmp.Or(v, VerifyAll) }
+// Resolve returns the mode of a validator that is configured with v, in a network whose Parameters.Verify is genesisMode.
+func (v Verification) Resolve(genesisMode Verification) Verification {
+	if genesisMode == VerifyAll {
+		return cmp.Or(v, VerifyAll)
+	}
+	return cmp.Or(v, VerifyShared)
+}
 
 // ForgetfulShare is the share of the roster that may forget its votes without a loss of safety.
 const ForgetfulShare = 0.10
@@ -85,8 +93,8 @@ type Parameters struct {
 	BlockTransfers int `json:"max_block_transfers,omitempty"`
 	// OpenedAccounts caps the accounts that transactions open. Upgrade replaces 0 by MaxOpenedAccounts.
 	OpenedAccounts int `json:"max_opened_accounts,omitempty"`
-	// Verify is the mode that the network was created with. Only validators of release 4 obey it. That release wrote
-	// VerifyBudgeted unasked, so a later one takes its mode from its own configuration alone.
+	// Verify is the mode that the network was created with. Release 4 wrote VerifyBudgeted unasked, so later ones
+	// obey only VerifyAll. A genesis file omits VerifyShared, which release 4 would refuse.
 	Verify Verification `json:"verify,omitempty"`
 	// SignatureBudget is the most signatures a second for which each validator verifies whole blocks.
 	SignatureBudget int `json:"signature_budget,omitempty"`
@@ -108,7 +116,7 @@ func DefaultParameters() Parameters {
 	return Parameters{
 		Consensus: Locking, Evidence: SampledEvidence, SampleSize: 10, Theta: 0.55, Epsilon: 1e-22, QueryRate: 130,
 		Proposers: 1, BlockTransfers: DefaultBlockTransfers, Depth: 32, SnapshotInterval: 1024, EvictionTimeoutMs: 60_000,
-		Verify: VerifyAll, SignatureBudget: DefaultSignatureBudget,
+		Verify: VerifyShared, SignatureBudget: DefaultSignatureBudget,
 	}
 }
 
@@ -121,7 +129,7 @@ func (p Parameters) Upgrade() Parameters {
 	if p.Consensus == "classic" {
 		p.Consensus = Locking
 	}
-	p.Verify, p.SignatureBudget = cmp.Or(p.Verify, VerifyAll), cmp.Or(p.SignatureBudget, DefaultSignatureBudget)
+	p.Verify, p.SignatureBudget = cmp.Or(p.Verify, VerifyShared), cmp.Or(p.SignatureBudget, DefaultSignatureBudget)
 	p.BlockTransfers, p.OpenedAccounts = cmp.Or(p.BlockTransfers, DefaultBlockTransfers), cmp.Or(p.OpenedAccounts, MaxOpenedAccounts)
 	return p
 }
@@ -151,7 +159,7 @@ func (p Parameters) Validate() error {
 	require(p.Proposers >= 1 && p.Proposers <= 8, "proposers %d must satisfy 1 <= proposers <= 8", p.Proposers)
 	require(p.BlockTransfers >= MinBlockTransfers && p.BlockTransfers <= MaxBlockTransfers,
 		"block transfers %d must satisfy %d <= transfers <= %d", p.BlockTransfers, MinBlockTransfers, MaxBlockTransfers)
-	require(p.Verify == VerifyBudgeted || p.Verify == VerifyAll, "verify %q must be %q or %q", p.Verify, VerifyBudgeted, VerifyAll)
+	require(p.Verify.Validate() == nil, "%w", p.Verify.Validate())
 	require(p.SignatureBudget >= 1, "signature budget %d must be at least 1 a second", p.SignatureBudget)
 	require(p.OpenedAccounts >= 0 && p.OpenedAccounts <= MaxOpenedAccounts, "opened accounts %d must satisfy 1 <= accounts <= %d", p.OpenedAccounts, MaxOpenedAccounts)
 	require(p.Depth >= 4 && p.Depth <= 64, "depth %d must satisfy 4 <= depth <= 64", p.Depth)

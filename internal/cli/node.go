@@ -147,7 +147,7 @@ func (f *nodeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.APIAddress, "api-address", "", "`host:port` for the HTTP API")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` that peers and clients are told (default: that of the addresses)")
 	flags.StringSliceVar(&config.BootstrapAddresses, "bootstrap-addresses", nil, "peer `addresses` of other nodes; one live node is enough")
-	flags.StringVar((*string)(&config.Verify), "verify", "", "`mode` of signature checks: all, or budgeted, which needs --machine (default: all)")
+	flags.StringVar((*string)(&config.Verify), "verify", "", "`mode` of signature checks: shared, all, or budgeted, which needs --machine (default: shared, unless the network was created with all)")
 	flags.BoolVar(&config.Archive, "archive", false, "keep and backfill all history")
 	flags.StringArrayVar(&config.HistoryStores, "history-stores", nil, "file:// or s3:// `URL` to which an archive node tiers its history; repeat it for each store")
 	flags.BoolVar(&config.DurableStore, "durable-store", false, "let one history store alone hold a block, instead of two")

@@ -68,7 +68,7 @@ func (r paramsReport) format() string {
 	printRow("theta", r.Theta, fmt.Sprintf("a quorum is %d of %d validators", r.Quorum, r.Nodes))
 	printRow("epsilon", r.Epsilon, "error probability of one test")
 	printRow("query rate", r.QueryRate, "queries a second of one validator")
-	printRow("verify", r.Verify, fmt.Sprintf("every validator verifies every signature; with budgeted, only up to %d transfers a second", r.SignatureBudget))
+	printRow("verify", r.Verify, fmt.Sprintf("up to four validators of a machine share each signature check; budgeted relies on verdicts above %d transfers a second", r.SignatureBudget))
 	printRow("depth", r.Depth, "undecided blocks in a chain")
 	text.WriteString("\nProbability that two validators disagree, under the worst schedule:\n")
 	printRow("per year", formatBound(r.Bounds.PerYear), fmt.Sprintf("also with 10%% of the votes forgotten (the limit is %g)", snow.MaxYearlyRisk))

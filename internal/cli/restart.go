@@ -32,7 +32,7 @@ nodes that join meanwhile get the release too.`,
 	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 15% of the network, down to 10% while others are down, and half of that under a high load)")
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
-	flags.StringVar((*string)(&options.Verify), "verify", "", "with --all, the `mode` of signature checks from now on: budgeted or all")
+	flags.StringVar((*string)(&options.Verify), "verify", "", "with --all, the `mode` of signature checks from now on: shared, all or budgeted")
 	retention := flags.String("retention", "", "`size` of the history that the nodes keep from now on; with --all, new nodes too")
 	completeStores := addHistoryStoreFlags(command, &options.HistoryStores)
 	destroyedStores := flags.StringArray("destroyed-store", nil, "`URL` of a history store whose objects are gone for good; if --history-store names it too, it starts anew")

@@ -22,7 +22,7 @@ const (
 	maxSimulatedRate  = 200_000
 
 	shortTermsUsage = "change the proposer every 4 blocks, instead of fencing a degraded one"
-	verifyUsage     = "`mode` of the validators' signature checks: all or budgeted"
+	verifyUsage     = "`mode` of the validators' signature checks: shared, all or budgeted"
 	timingUsage     = "change a duration of the engine, as NAME=DURATION; an unknown NAME lists them all"
 )
 

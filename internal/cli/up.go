@@ -65,7 +65,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	parameters, defaults := &options.Parameters, chain.DefaultParameters()
 	flags.StringVar((*string)(&parameters.Consensus), "consensus", "", describeFlag("consensus `rule`", defaults.Consensus))
 	flags.StringVar((*string)(&parameters.Evidence), "evidence", "", describeFlag("`kind` of evidence that finalizes a block: sampled or counted", defaults.Evidence))
-	flags.StringVar((*string)(&parameters.Verify), "verify", "", describeFlag("`mode` of signature checks: all, or budgeted, which trusts three machines' verdicts at high rates; also switches a stopped network", defaults.Verify))
+	flags.StringVar((*string)(&parameters.Verify), "verify", "", describeFlag("`mode` of signature checks: shared among a machine's validators, all, or budgeted, which trusts three machines' verdicts at high rates; also switches a stopped network", defaults.Verify))
 	flags.IntVar(&parameters.SignatureBudget, "signature-budget", 0, describeFlag("with --verify budgeted, transfers a second up to which every validator verifies every signature", defaults.SignatureBudget))
 	flags.IntVar(&parameters.Proposers, "proposers", 0, describeFlag("validators that race at every height", defaults.Proposers))
 	flags.IntVar(&parameters.SampleSize, "sample-size", 0, describeFlag("validators that one round asks", defaults.SampleSize))

@@ -126,7 +126,8 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	parameters := n.genesis.Parameters
 	logWriter := &logWriter{queue: runner.queues.log, storage: n.storage, write: &n.health.logWrite, runner: runner, published: published, metrics: n.metrics}
 	verifier := &verifier{
-		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1}, runner: runner, published: published,
+		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1},
+		member: &n.groupMember, runner: runner, published: published,
 	}
 	snapshotter := &snapshotter{
 		queue: runner.queues.snapshots, writes: newWorkQueue[hashedSnapshot](), parameters: parameters, storage: n.storage, runner: runner, published: published,
@@ -152,7 +153,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 		parameters: parameters, isAutomaticStart: n.isAutomaticStart,
 	}
 	return []func(context.Context) error{
-		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines, d.mismatchTracer.run,
+		rosterChecker.run, logWriter.storeUnverifiedFlag, d.followMachines, d.followGroupSize, d.mismatchTracer.run,
 		keeper.recordMembership, keeper.recordMembers, keeper.watchOutsiders, d.collectIDLists, d.recordBaseSpans,
 		logWriter.run, verifier.run, d.publisher.run, snapshotter.runSnapshots, snapshotter.runWrites, snapshotter.runCheckpoints, supervisor.run, catchUp.run, backfill.run,
 	}

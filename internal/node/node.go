@@ -38,6 +38,7 @@ import (
 	"rowena.example/snownet/internal/node/lineage"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/payments/ledger"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/cpuload"
@@ -99,6 +100,7 @@ type Node struct {
 	// accountsCopy holds accounts.
 	accountsCopy *memory.Copy
 	verifier     *signature.Verifier
+	groupMember  sharing.Member
 
 	instance       atomic.Pointer[chain.InstanceID]
 	currentSession atomic.Pointer[session]

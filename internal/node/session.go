@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
@@ -168,7 +169,7 @@ func (s *session) prepareGenesis(ctx context.Context) (err error) {
 	n.storage.SetSchedule(n.genesis.Parameters)
 	limitMemory(n.genesis.AccountCount)
 	n.verifier = signature.NewVerifier(n.genesis.Hash, n.accounts)
-	n.server.SetGenesis(n.genesis, n.accounts, n.verifier)
+	n.server.SetGenesis(n.genesis, n.accounts, sharing.Publisher{Checker: n.verifier, Member: &n.groupMember})
 	return nil
 }
 

@@ -188,6 +188,7 @@ func listEngineCounters(counters engine.Counters) map[string]uint64 {
 		"sampled_acceptances": counters.SampledAcceptances, "counted_acceptances": counters.CountedAcceptances, "adopted_acceptances": counters.AdoptedAcceptances,
 		"route_timeouts": counters.RouteTimeouts, "relay_timeouts": counters.RelayTimeouts, "demotions": counters.Demotions, "damaged_chunks": counters.DamagedChunks,
 		"verified_signatures": counters.VerifiedSignatures, "covered_signatures": counters.CoveredSignatures, "issued_verdicts": counters.IssuedVerdicts,
+		"shared_signatures": counters.SharedSignatures, "sharing_timeouts": counters.SharingTimeouts,
 		"verdict_timeouts": counters.VerdictTimeouts, "incomplete_verdicts": counters.IncompleteVerdicts, "forgeries_with_verdicts": counters.ForgeriesWithVerdicts,
 		"rival_heights": counters.RivalHeights, "near_even_splits": counters.NearEvenSplits,
 	}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/payments/signature"
 	"rowena.example/snownet/internal/payments/verdict"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/diagnostics"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -19,18 +21,24 @@ const transferCacheSize = 3 * chain.DefaultBlockTransfers
 type verifier struct {
 	queue     *workQueue[*verdict.Job]
 	checker   blockChecker
+	member    *sharing.Member
 	runner    *engineRunner
 	published *publishedHead
 }
 
 func (w *verifier) run(ctx context.Context) error {
-	var waiting verdict.Queue
+	waiting, checker, startedAt := sharing.Queue{Member: w.member}, sharing.Publisher{Checker: &w.checker, Member: w.member}, time.Now()
 	for ctx.Err() == nil {
-		if waiting.Push(w.queue.takeAll()...); waiting.Len() == 0 {
+		waiting.Push(w.queue.takeAll()...)
+		if job := waiting.Next(time.Since(startedAt), w.published.getHead().Height); job != nil {
+			w.runner.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(checker) }).Seconds())
+			if job = waiting.Finish(job, time.Since(startedAt)); job != nil {
+				w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
+			}
+		} else if waiting.Len() > 0 {
+			clock.Sleep(ctx, sharing.PollInterval)
+		} else {
 			waiting.Push(w.queue.waitForItems(ctx)...)
-		} else if job := waiting.Pop(); job.Block == nil || job.Block.Height > w.published.getHead().Height {
-			w.runner.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(&w.checker) }).Seconds())
-			w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
 		}
 	}
 	return nil

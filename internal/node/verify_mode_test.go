@@ -15,7 +15,19 @@ func TestNodeReliesOnVerdictsOnlyIfConfiguredWithAModeAndAMachine(t *testing.T) 
 	withoutMode, withoutMachine, withBoth := network.nodes[0], network.nodes[1], network.nodes[2]
 	withoutMode.config.Verify, withoutMachine.config.Machine = "", ""
 	network.startNodes(network.nodes...)
-	for started, expected := range map[*testNode]chain.Verification{withoutMode: chain.VerifyAll, withoutMachine: chain.VerifyAll, withBoth: chain.VerifyBudgeted} {
+	for started, expected := range map[*testNode]chain.Verification{withoutMode: chain.VerifyShared, withoutMachine: chain.VerifyAll, withBoth: chain.VerifyBudgeted} {
+		status := started.waitForStatus("a vote", func(status client.Status) bool { return status.Voting })
+		require.EqualValues(t, expected, status.Verify, started.config.Name)
+	}
+}
+
+// Release 4 stored 'up --verify all' only in the genesis.
+func TestGenesisThatNamesAllKeepsItUntilANodeIsConfigured(t *testing.T) {
+	network := createTestNetwork(t, 2, 1024, func(parameters *chain.Parameters) { parameters.Verify = chain.VerifyAll })
+	withoutMode, switched := network.nodes[0], network.nodes[1]
+	withoutMode.config.Verify, switched.config.Verify = "", chain.VerifyShared
+	network.startNodes(network.nodes...)
+	for started, expected := range map[*testNode]chain.Verification{withoutMode: chain.VerifyAll, switched: chain.VerifyShared} {
 		status := started.waitForStatus("a vote", func(status client.Status) bool { return status.Voting })
 		require.EqualValues(t, expected, status.Verify, started.config.Name)
 	}

@@ -43,7 +43,7 @@ def parse_arguments(description: str, **defaults: object) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("snownet", help="path of the snownet binary")
     parser.add_argument("output_directory", type=pathlib.Path, help="new directory for the records")
-    parser.add_argument("--verify", choices=("budgeted", "all"), default="budgeted", help="mode of signature checks; default: %(default)s")
+    parser.add_argument("--verify", choices=("budgeted", "shared", "all"), default="budgeted", help="mode of signature checks; default: %(default)s")
     for name, default in defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default, help="default: %(default)s")
     return parser.parse_args()

@@ -142,7 +142,7 @@ func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (
 			Consensus: string(parameters.Consensus), Evidence: string(parameters.Evidence), SampleSize: parameters.SampleSize, Theta: parameters.Theta,
 			Epsilon: parameters.Epsilon, QueryRate: parameters.QueryRate, Proposers: parameters.Proposers, Depth: parameters.Depth,
 			SnapshotInterval: parameters.SnapshotInterval, EvictionTimeoutMs: parameters.EvictionTimeoutMs,
-			Verify: string(s.verify.Resolve()), SignatureBudget: parameters.SignatureBudget,
+			Verify: string(s.verify.Resolve(parameters.Verify)), SignatureBudget: parameters.SignatureBudget,
 		},
 		Endpoints: []client.Endpoint{}, AcceptedHeight: state.AcceptedHeight,
 	}

@@ -16,7 +16,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
 )
@@ -32,7 +32,7 @@ type Config struct {
 	// Genesis, Accounts and Verifier may be nil if Server.SetGenesis supplies them later.
 	Genesis  *chain.Genesis
 	Accounts chain.Accounts
-	Verifier *signature.Verifier
+	Verifier verdict.Checker
 	Backend  Backend
 	// FindValidatorName, unless nil, returns the name of a member of the roster, or "".
 	FindValidatorName func(chain.ValidatorID) string
@@ -63,7 +63,7 @@ type Server struct {
 	findValidatorName func(chain.ValidatorID) string
 	listBlockTraces   func(first, last uint64) []client.BlockTrace
 	accounts          chain.Accounts
-	verifier          *signature.Verifier
+	verifier          verdict.Checker
 
 	verify chain.Verification
 
@@ -123,7 +123,7 @@ func NewServer(config Config) *Server {
 
 // SetGenesis supplies the values that Config lacked. It must not be called after a State with
 // ServesReads has been published.
-func (s *Server) SetGenesis(genesis *chain.Genesis, accounts chain.Accounts, verifier *signature.Verifier) {
+func (s *Server) SetGenesis(genesis *chain.Genesis, accounts chain.Accounts, verifier verdict.Checker) {
 	s.genesis, s.accounts, s.verifier = genesis, accounts, verifier
 }
 

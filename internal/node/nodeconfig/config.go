@@ -68,7 +68,7 @@ type Config struct {
 	// BootstrapAddresses are peer addresses of other nodes. One live address is enough.
 	BootstrapAddresses []string `json:"bootstrap_addresses,omitempty"`
 
-	// Verify is by default chain.VerifyAll, whatever the genesis says.
+	// Verify is by default chain.VerifyShared, unless the genesis names chain.VerifyAll.
 	Verify chain.Verification `json:"verify,omitempty"`
 
 	// Archive keeps and backfills all history, instead of RetentionBytes of it.
@@ -225,10 +225,10 @@ type RuleRequest struct {
 	Height uint64 `json:"height"`
 }
 
-// GetVerification returns the node's mode of signature checks. Verdicts count by machine, so a node without a Machine issues none.
+// GetVerification returns the node's mode of signature checks, or "" for the default. Verdicts count by machine, so a node without a Machine issues none.
 func (c Config) GetVerification() chain.Verification {
-	if c.Machine == "" {
+	if c.Machine == "" && c.Verify == chain.VerifyBudgeted {
 		return chain.VerifyAll
 	}
-	return c.Verify.Resolve()
+	return c.Verify
 }

@@ -78,7 +78,9 @@ func listMachines(digest chain.Hash, verdicts []chain.Verdict) []uint64 {
 }
 
 const (
-	entrySize = 32 + 64 + 32
+	// SignedFieldsSize is the size of a transfer without its keys.
+	SignedFieldsSize = 32 + 64
+	entrySize        = SignedFieldsSize + 32
 	// entriesPerWrite entries are assembled at a time, which lets the cache misses of their keys overlap.
 	entriesPerWrite = 32
 )
@@ -100,7 +102,7 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 			} else {
 				transfer = &executed[index-skippedCount]
 			}
-			encodeEntry((*[entrySize]byte)(buffer[position*entrySize:]), transfer)
+			EncodeSignedFields((*[SignedFieldsSize]byte)(buffer[position*entrySize:]), transfer)
 			if !transfer.PublicKey.IsZero() {
 				publicKeys = transfer.PublicKey.AppendEncoded(binary.BigEndian.AppendUint32(publicKeys, uint32(index)))
 			}
@@ -120,8 +122,8 @@ func (a *Authority) computeDigest(executed []chain.Transfer, part *chain.Part) (
 	return digest
 }
 
-// encodeEntry writes all of entry but the public key.
-func encodeEntry(entry *[entrySize]byte, transfer *chain.Transfer) {
+// EncodeSignedFields writes reference(8) from(4) to(4) amount(8) nonce(8) signature(64) to entry.
+func EncodeSignedFields(entry *[SignedFieldsSize]byte, transfer *chain.Transfer) {
 	binary.BigEndian.PutUint64(entry[:], transfer.Reference)
 	binary.BigEndian.PutUint32(entry[8:], transfer.From)
 	binary.BigEndian.PutUint32(entry[12:], transfer.To)

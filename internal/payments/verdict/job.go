@@ -28,6 +28,8 @@ type Job struct {
 	SampleStart, SampleCount int
 	// MinVerdictsToIssue is how many other machines' verdicts a valid batch needs to get this process's too.
 	MinVerdictsToIssue int
+	// MaxGroupSize is how many validators may rely on one check of a Block without Parts. See package sharing.
+	MaxGroupSize int
 
 	Result
 }
@@ -42,6 +44,8 @@ type Result struct {
 	Issued []chain.Verdict
 	// VerifiedCount signatures were checked, and CoveredCount left to their verdicts.
 	VerifiedCount, CoveredCount int
+	// SharedCount signatures had a tag of the validator's group, and TimeoutCount waits for a member of it expired.
+	SharedCount, TimeoutCount int
 }
 
 // span is the indexes from first up to, but without, end.

@@ -29,3 +29,14 @@ func (c *Copy) Unmap() error {
 	}
 	return errors.Join(c.Close(), unix.Munmap(c.Data))
 }
+
+// Group is the result of JoinGroup.
+type Group struct {
+	// Data is writable by all members, and zero in a new group.
+	Data      []byte
+	SlotIndex int
+	mapping   Copy
+}
+
+// Leave frees the slot, and releases Data.
+func (g *Group) Leave() error { return g.mapping.Unmap() }

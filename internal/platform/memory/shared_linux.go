@@ -44,8 +44,9 @@ func MapCopy(ctx context.Context, path string) (_ *Copy, err error) {
 		return nil, err
 	}
 	name := fmt.Sprintf("snownet-%d-%d-%d", status.Dev, status.Ino, status.Ctim.Nano())
-	source := sourceFile{file, status.Size, name, int64(crc32.ChecksumIEEE([]byte(name))%(1<<versionBits)) << (processBits + descriptorBits)}
-	defer func() { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }() // It fails only if it was never taken.
+	source := newSourceFile(file, status.Size, name, 0)
+	source.seals = seals
+	defer source.unlock()
 	sealed, err := source.openOrCreateCopy(ctx)
 	if err != nil {
 		return nil, err
@@ -54,19 +55,37 @@ func MapCopy(ctx context.Context, path string) (_ *Copy, err error) {
 	if mapped.Data, err = unix.Mmap(int(sealed.Fd()), 0, int(status.Size), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_POPULATE); err != nil {
 		return nil, fmt.Errorf("map %d bytes: %w", status.Size, err)
 	}
-	// On a file system without locks, each process keeps its own copy.
-	offset := source.lockBase | int64(os.Getpid())<<descriptorBits | int64(sealed.Fd())
-	_ = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1})
+	source.announceCopy(sealed)
 	return mapped, nil
 }
 
-// sourceFile is one version of a file.
+// sourceFile is a file through whose locks processes find one shared memory file.
 type sourceFile struct {
 	*os.File
 	size     int64
 	copyName string
 	lockBase int64
+	// seals are those of the shared memory. With F_SEAL_WRITE it holds the file's bytes, and otherwise begins with zeros.
+	seals int
 }
+
+// newSourceFile describes the writable memory with that name and index. The indexes of one name have distinct locks.
+func newSourceFile(file *os.File, size int64, name string, index int) sourceFile {
+	version := (int64(crc32.ChecksumIEEE([]byte(name))) + int64(index)) % (1 << versionBits)
+	if index > 0 {
+		name = fmt.Sprintf("%s-%d", name, index)
+	}
+	return sourceFile{file, size, name, version << (processBits + descriptorBits), seals &^ unix.F_SEAL_WRITE}
+}
+
+// announceCopy lets other processes find shared until f is closed. On a file system without locks, each process keeps its own.
+func (f sourceFile) announceCopy(shared *os.File) {
+	offset := f.lockBase | int64(os.Getpid())<<descriptorBits | int64(shared.Fd())
+	_ = unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1})
+}
+
+// unlock follows openOrCreateCopy. It fails only if the lock was never taken.
+func (f sourceFile) unlock() { _ = unix.Flock(int(f.Fd()), unix.LOCK_UN) }
 
 // openOrCreateCopy leaves f locked if it has created the copy, so that the others wait until that is announced.
 func (f sourceFile) openOrCreateCopy(ctx context.Context) (*os.File, error) {
@@ -92,19 +111,31 @@ func (f sourceFile) openCopy() *os.File {
 	}
 	path := fmt.Sprintf("/proc/%d/fd/%d", (lock.Start-f.lockBase)>>descriptorBits, lock.Start%(1<<descriptorBits))
 	// In another PID namespace, those numbers name an unrelated file.
-	if target, _ := os.Readlink(path); target != "/memfd:"+f.copyName+" (deleted)" {
+	if !f.isCopy(path) {
 		return nil
 	}
-	sealed, err := os.Open(path)
+	mode := os.O_RDWR
+	if f.seals&unix.F_SEAL_WRITE != 0 {
+		mode = os.O_RDONLY
+	}
+	sealed, err := os.OpenFile(path, mode, 0)
 	if err != nil {
 		return nil
 	}
+	// The descriptor may have been reused meanwhile, and root can open the memory of other users.
+	var status unix.Stat_t
 	actualSeals, err := unix.FcntlInt(sealed.Fd(), unix.F_GET_SEALS, 0)
-	if size, _ := sealed.Seek(0, io.SeekEnd); err != nil || actualSeals&seals != seals || size != f.size {
+	if err != nil || actualSeals&f.seals != f.seals || !f.isCopy(fmt.Sprintf("/proc/self/fd/%d", sealed.Fd())) ||
+		unix.Fstat(int(sealed.Fd()), &status) != nil || status.Size != f.size || int(status.Uid) != os.Geteuid() {
 		_ = sealed.Close() // Nothing was written to it.
 		return nil
 	}
 	return sealed
+}
+
+func (f sourceFile) isCopy(descriptorPath string) bool {
+	target, _ := os.Readlink(descriptorPath)
+	return target == "/memfd:"+f.copyName+" (deleted)"
 }
 
 func (f sourceFile) createCopy() (*os.File, error) {
@@ -113,11 +144,14 @@ func (f sourceFile) createCopy() (*os.File, error) {
 		return nil, fmt.Errorf("create shared memory: %w", err)
 	}
 	sealed := os.NewFile(uintptr(descriptor), f.copyName)
-	if _, err = io.CopyN(sealed, f.File, f.size); err == nil {
-		_, err = unix.FcntlInt(sealed.Fd(), unix.F_ADD_SEALS, seals)
+	if err = errors.Join(sealed.Chmod(0o600), sealed.Truncate(f.size)); err == nil && f.seals&unix.F_SEAL_WRITE != 0 {
+		_, err = io.CopyN(sealed, f.File, f.size)
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(sealed.Fd(), unix.F_ADD_SEALS, f.seals)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("copy %d bytes to shared memory: %w", f.size, err), sealed.Close())
+		return nil, errors.Join(fmt.Errorf("create %d bytes of shared memory: %w", f.size, err), sealed.Close())
 	}
 	return sealed, nil
 }

@@ -4,6 +4,7 @@ package memory
 
 import (
 	"context"
+	"errors"
 	"os"
 )
 
@@ -11,4 +12,9 @@ import (
 func MapCopy(_ context.Context, path string) (*Copy, error) {
 	data, err := os.ReadFile(path)
 	return &Copy{Data: data}, err
+}
+
+// JoinGroup needs Linux.
+func JoinGroup(context.Context, string, string, int, int) (*Group, error) {
+	return nil, errors.ErrUnsupported
 }

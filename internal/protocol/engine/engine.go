@@ -47,7 +47,7 @@ type Config struct {
 	IsDiskUnverified bool
 	// Authority issues and counts this process's verdicts. If it is nil, the node verifies every signature.
 	Authority *verdict.Authority
-	// Verify is by default chain.VerifyAll, whatever the genesis says.
+	// Verify may be empty. See chain.Verification.Resolve.
 	Verify chain.Verification
 	// Timing defaults to step.DefaultTiming.
 	Timing step.Timing
@@ -80,7 +80,7 @@ type Engine struct {
 // New returns an engine that owns state. Call Restore for each log record, then Start.
 func New(config Config, state *execution.State) *Engine {
 	parameters := config.Genesis.Parameters
-	parameters.Verify = config.Verify.Resolve()
+	parameters.Verify = config.Verify.Resolve(parameters.Verify)
 	e := &Engine{step: &step.Context{
 		Genesis: config.Genesis, Parameters: &parameters, Timing: cmp.Or(config.Timing, step.DefaultTiming()),
 		Self: config.Self, Random: config.Random,

@@ -6,3 +6,6 @@ import "rowena.example/snownet/internal/chain"
 func (e *Engine) SetSignatureCheck(areValid func([]chain.Transfer) bool) {
 	e.chain.SetSignatureCheck(areValid)
 }
+
+// GetMaxGroupSize returns the size of the group that the driver should join. Below 2 it joins none. See package sharing.
+func (e *Engine) GetMaxGroupSize() int { return e.verifier.GetMaxGroupSize() }

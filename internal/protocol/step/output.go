@@ -134,6 +134,8 @@ type Counters struct {
 	RouteTimeouts, RelayTimeouts uint64
 	// VerifiedSignatures were checked here, clients' own apart, and CoveredSignatures were left to verdicts.
 	VerifiedSignatures, CoveredSignatures uint64
+	// SharedSignatures had been checked in the node's group, and SharingTimeouts counts the late members of that.
+	SharedSignatures, SharingTimeouts uint64
 	// VerdictTimeouts counts late verifiers, and IncompleteVerdicts the batches that left without all verdicts of some build.
 	IssuedVerdicts, VerdictTimeouts, IncompleteVerdicts uint64
 	// ForgeriesWithVerdicts counts the blocks in which an invalid signature had enough verdicts.

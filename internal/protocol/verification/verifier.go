@@ -1,6 +1,7 @@
 // Package verification decides which signatures a validator checks itself, and gathers verdicts for the others.
 //
-// While the chain's rate fits chain.Parameters.SignatureBudget, every validator verifies every block. Above it,
+// Under chain.VerifyShared, it tells the driver how many validators of a machine may rely on one check. Under
+// chain.VerifyBudgeted, every validator verifies every block while the rate fits chain.Parameters.SignatureBudget. Above it,
 // the sender of a batch first gathers verdicts from three machines of each build, and the block carries them.
 // A validator then verifies only the parts that lack verdicts of its own build, and a secret random sample.
 // docs/verification.md has the rules.
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/peers"
@@ -30,7 +32,7 @@ type Verifier struct {
 	step  *step.Context
 	chain *consensus.Chain
 	peers *peers.View
-	// authority is nil if the node verifies every signature. It then still answers its peers' requests with issuer.
+	// authority is nil if the node counts no verdicts. It then still answers its peers' requests with issuer.
 	authority, issuer *verdict.Authority
 	build             uint64
 
@@ -41,9 +43,11 @@ type Verifier struct {
 	gatherer                        gatherer
 	server                          server
 	forgeries                       forgeryLog
+	// waitingBlocks have no job yet, since their roster is unknown. The chain's cap on undecided blocks bounds them.
+	waitingBlocks []*chain.Block
 }
 
-// New returns a Verifier. Without an authority, or under chain.VerifyAll, it neither gathers nor counts verdicts.
+// New returns a Verifier. It gathers and counts verdicts only with an authority and under chain.VerifyBudgeted.
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, authority *verdict.Authority) *Verifier {
 	v := &Verifier{step: context, chain: blocks, peers: view, issuer: authority, gatherer: newGatherer()}
 	if authority != nil {
@@ -81,9 +85,13 @@ func (v *Verifier) NoteChanges(changes *consensus.Changes) {
 // Step follows the other parts. It turns what they have asked to be verified into Output.Jobs.
 func (v *Verifier) Step() {
 	output := &v.step.Output
-	for _, block := range output.Verify {
+	v.waitingBlocks = slices.DeleteFunc(append(v.waitingBlocks, output.Verify...), func(block *chain.Block) bool {
+		if v.GetMaxGroupSize() > 1 && block.Height > v.chain.GetHorizon() {
+			return v.chain.FindBlock(block.ID) == nil
+		}
 		output.Jobs = append(output.Jobs, v.planBlock(block))
-	}
+		return true
+	})
 	if len(output.VerifyTransfers) > 0 {
 		job := &verdict.Job{Transfers: output.VerifyTransfers}
 		if v.authority != nil {
@@ -96,8 +104,20 @@ func (v *Verifier) Step() {
 	v.startSuspect()
 }
 
+// GetMaxGroupSize returns how many validators may rely on one check, in every roster up to the chain's horizon.
+func (v *Verifier) GetMaxGroupSize() int {
+	if v.issuer == nil || v.step.Parameters.Verify != chain.VerifyShared {
+		return 0
+	}
+	state, rosterSize := v.chain.GetState(), chain.MaxRosterSize
+	for _, span := range state.Roster.ListSpans(state.Height + 1) {
+		rosterSize = min(rosterSize, span.Size)
+	}
+	return sharing.GetMaxGroupSize(rosterSize)
+}
+
 func (v *Verifier) planBlock(block *chain.Block) *verdict.Job {
-	job := &verdict.Job{Block: block, Transfers: block.Transfers}
+	job := &verdict.Job{Block: block, Transfers: block.Transfers, MaxGroupSize: v.GetMaxGroupSize()}
 	hasUnknownAccount := func(part chain.Part) bool { return v.chain.GetState().CheckAccounts(part.Skipped) != nil }
 	if v.authority == nil || len(block.Parts) == 0 || slices.ContainsFunc(block.Parts, hasUnknownAccount) {
 		return job
@@ -118,6 +138,8 @@ func (v *Verifier) planBlock(block *chain.Block) *verdict.Job {
 func (v *Verifier) ConfirmJob(job *verdict.Job) (isConsumed bool) {
 	v.step.Counters.VerifiedSignatures += uint64(job.VerifiedCount)
 	v.step.Counters.CoveredSignatures += uint64(job.CoveredCount)
+	v.step.Counters.SharedSignatures += uint64(job.SharedCount)
+	v.step.Counters.SharingTimeouts += uint64(job.TimeoutCount)
 	switch {
 	case job.Block != nil:
 		if len(job.InvalidIndexes) > 0 {

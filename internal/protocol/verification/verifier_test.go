@@ -182,6 +182,30 @@ func TestVerifyAllUsesNoVerdicts(t *testing.T) {
 	require.Equal(t, peakCount, f.runJobs()[0].VerifiedCount)
 }
 
+func TestOnlyTheSharedModeAllowsAGroup(t *testing.T) {
+	for mode, expectedSize := range map[chain.Verification]int{chain.VerifyShared: 4, chain.VerifyAll: 0, chain.VerifyBudgeted: 0} {
+		f := newFixture(t, 0)
+		f.Parameters.Verify = mode
+		f.Verifier = verification.New(f.Context, f.Chain, f.Peers, f.getAuthority(selfID))
+		f.holdCoveredBlock(buildTransfers(5))
+		job := f.runJobs()[0]
+		require.Equal(t, expectedSize, job.MaxGroupSize, "group size in mode %s", mode)
+		require.Equal(t, mode == chain.VerifyBudgeted, job.Authority != nil, "mode %s counts verdicts", mode)
+	}
+}
+
+func TestSharedCheckOfABlockWaitsUntilItsRosterIsKnown(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Parameters.Verify = chain.VerifyShared
+	f.Verifier = verification.New(f.Context, f.Chain, f.Peers, f.getAuthority(selfID))
+	block := chain.NewBlock(chain.Header{Height: f.Chain.GetHorizon() + 1, Parent: chain.Hash{1}, Rules: chain.Rules2}, nil, buildTransfers(5))
+	require.NotNil(t, f.Chain.HoldBlock(block, true))
+	require.Empty(t, f.runJobs(), "a job beyond the horizon")
+	f.Parameters.Depth++
+	require.Same(t, block, f.runJobs()[0].Block)
+	require.Empty(t, f.runJobs())
+}
+
 // Peers that already have the other mode need verdicts, and the next process of this build may have it too.
 func TestVerifyAllAnswersRequestsAndLogsItsRejections(t *testing.T) {
 	f, transfers := newFixture(t, 0), buildTransfers(5)

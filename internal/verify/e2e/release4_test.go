@@ -101,8 +101,8 @@ func TestEverythingThatRelease4StoredOpensWhole(t *testing.T) {
 
 	n.runCommand("release add next %s", binaryPath)
 	n.runCommand("up --to-release next")
-	n.waitForStatus(storedNodeNames, "vote and verify all", func(status client.Status) bool {
-		return status.Voting && status.Release == "next" && status.Verify == "all"
+	n.waitForStatus(storedNodeNames, "vote and verify shared", func(status client.Status) bool {
+		return status.Voting && status.Release == "next" && status.Verify == "shared"
 	})
 	n.runCommand("replay --resume %s --rate 500 --drain-timeout 2m --results %s", manifestPath, n.getResultsPath())
 	require.Equal(t, initialBalance+rowCount, n.getBalance(receiver))

@@ -191,6 +191,9 @@ func TestUpgradedNetworkSwitchesItsVerificationBothWays(t *testing.T) {
 	n.startCommand("restart n0 --verify all").expectExit(2, "--verify needs --all")
 	n.runCommand("restart --all --verify all")
 	expectMode(storedNodeNames+" n4", "all")
+	n.runCommand("down")
+	n.runCommand("up --verify shared")
+	expectMode(storedNodeNames+" n4", "shared")
 	n.expectStoredNetworkWhole(rows)
 }
 
@@ -262,5 +265,5 @@ func TestBudgetedModeLastsUntilARestore(t *testing.T) {
 	n.runCommand("backup %s", backupDirectory)
 	n.runCommand("down --delete --force")
 	n.runCommand("restore %s --nodes 1", backupDirectory)
-	n.waitForStatus("n3", "verify all", func(status client.Status) bool { return status.Verify == "all" })
+	n.waitForStatus("n3", "verify shared", func(status client.Status) bool { return status.Verify == "shared" })
 }

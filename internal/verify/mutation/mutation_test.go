@@ -108,7 +108,7 @@ var plantedBugs = []plantedBug{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, overloadBugs, accountBugs, ownedBallotBugs, evidenceBugs, staggerBugs, formatBugs, forwardBugs, verdictBugs, relayBugs, detectorBugs, takeoverBugs, membershipBugs, commandBugs) {
+	for _, bug := range slices.Concat(plantedBugs, overloadBugs, accountBugs, ownedBallotBugs, evidenceBugs, staggerBugs, formatBugs, forwardBugs, verdictBugs, sharingBugs, relayBugs, detectorBugs, takeoverBugs, membershipBugs, commandBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug), "-run", bug.testPattern, "../../"+bug.testPackage)

@@ -205,8 +205,8 @@ func (d *fileDecoder) decodeNetwork(node ast.Node) error {
 			return chain.Rule(text), chain.Rule(text) == chain.Locking
 		}),
 		"signature_budget": decodeInteger(&parameters.SignatureBudget, 1),
-		"verify": decodeScalar(&parameters.Verify, "budgeted or all", func(text string) (chain.Verification, bool) {
-			return chain.Verification(text), text == string(chain.VerifyBudgeted) || text == string(chain.VerifyAll)
+		"verify": decodeScalar(&parameters.Verify, "shared, all or budgeted", func(text string) (chain.Verification, bool) {
+			return chain.Verification(text), text != "" && chain.Verification(text).Validate() == nil
 		}),
 		"evidence": decodeScalar(&parameters.Evidence, "sampled or counted", func(text string) (chain.Evidence, bool) {
 			return chain.Evidence(text), text == "sampled" || text == "counted"

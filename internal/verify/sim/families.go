@@ -30,6 +30,7 @@ var families = map[string]family{
 	"sickness":    {configureHealthy, runDegradation},
 	"overload":    {configureOverload, runOverload},
 	"verdicts":    {configureVerdicts, runVerdicts},
+	"sharing":     {configureSharing, runVerdicts},
 	"snapshots":   {configureSnapshotSteps, runChaos},
 	"upgrade":     {configureChaos, runUpgrade},
 	"takeovers":   {configureTakeovers, runTakeovers},

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"rowena.example/snownet/internal/chain"
 )
 
 // lowSignatureBudget puts chaosLoad above the budget.
@@ -36,8 +38,12 @@ func runVerdicts(cluster *Cluster, options SeedOptions) {
 		targets = c.listNodesOfMachines(2)
 		faulty, targets = faultyHardware, targets[:min(len(targets), spareCount)]
 	}
+	if faulty == faultyHardware && c.verifyMode == chain.VerifyShared {
+		faulty = []*release{faultyHardware, racyHardware}[c.random.IntN(2)]
+		targets = c.damageMachines(faulty)
+	}
 	for _, n := range targets {
-		if c.isFaultyMinority(n) {
+		if n.release != faulty && c.isFaultyMinority(n) {
 			n.switchRelease(faulty)
 		}
 	}
@@ -47,7 +53,7 @@ func runVerdicts(cluster *Cluster, options SeedOptions) {
 	for _, n := range targets {
 		c.schedule(c.drawDuration(0, 2*time.Second), func() {
 			// With lost keys, every remaining validator may have to report the forgery, which takes another build.
-			if faulty == faultyHardware && c.RosterChanges && !n.hasLeft {
+			if faulty.isHardwareFault() && c.RosterChanges && !n.hasLeft {
 				n.buildNumber += 2
 				n.switchRelease(correctRelease)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -99,6 +100,7 @@ func (n *node) start() {
 	if n.engine != nil || n.hasLeft {
 		return
 	}
+	n.repairMachine()
 	n.clockOrigin, n.clockRate = c.drawDuration(0, 10*time.Minute), 0.98+0.04*c.random.Float64()
 	state, rootHeader := c.genesisState, (*chain.Header)(nil)
 	if n.disk.snapshot != nil {
@@ -117,6 +119,7 @@ func (n *node) start() {
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 		streamArrivalAt: map[*node]time.Duration{}, receiptWriter: receiptWriter{intervalCount: -1, syncedAt: n.machine.getTime()},
 	}
+	n.verifier.queue.Member = new(sharing.Member)
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}
@@ -188,6 +191,7 @@ func (n *node) supervise() {
 	n.disk.isUnverified = n.engine.IsDiskUnverified()
 	n.writeDueReceipts()
 	n.adoptProfiles()
+	n.followGroupSize()
 	n.sampleLoad()
 	switch n.readStatus(); {
 	case n.status.NeedsNewKey:

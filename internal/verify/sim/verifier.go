@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/payments/sharing"
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/engine"
 )
@@ -13,7 +14,7 @@ import (
 // A simulated signature is requestIndex(4) isForged(1) signatureMarker. The marker reveals transfers in a datagram.
 const forgedByteIndex, signatureMarker = 4, "simulated signature"
 
-// Hashing coveredPerSignature transfers for their verdicts costs as much as one signature.
+// Hashing coveredPerSignature transfers for their verdicts or tags costs as much as one signature.
 const coveredPerSignature = 32
 
 func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
@@ -41,7 +42,11 @@ func getRequestIndex(transfer *chain.Transfer) int {
 
 // verifier is the driver's worker that runs the engine's signature jobs.
 type verifier struct {
-	queue verdict.Queue
+	queue sharing.Queue
+	// slot has no Table if the process is in no group.
+	slot sharing.Slot
+	// isSleeping says that the worker waits for a timer, and hasSlept that it has done so for current.
+	isSleeping, hasSlept bool
 	// current has its result, and the core has yet to be charged for unpaidCount of its signatures.
 	current     *verdict.Job
 	unpaidCount int
@@ -51,7 +56,7 @@ type verifier struct {
 	cache []uint64
 }
 
-func (v *verifier) hasWork() bool { return v.current != nil || v.queue.Len() > 0 }
+func (v *verifier) hasWork() bool { return !v.isSleeping && (v.current != nil || v.queue.Len() > 0) }
 
 func (n *node) queueVerification(output *engine.Output) {
 	if len(output.Jobs) == 0 {
@@ -92,8 +97,11 @@ func (n *node) verifySignatures() {
 		return
 	}
 	if v.current == nil {
-		v.current = v.queue.Pop()
-		v.current.Run(jobChecker{n})
+		if v.current, v.hasSlept = v.queue.Next(n.readClock(), 0), false; v.current == nil {
+			n.suspendVerifier(sharing.PollInterval)
+			return
+		}
+		v.current.Run(sharing.Publisher{Checker: jobChecker{n}, Member: v.queue.Member})
 		v.unpaidCount += v.current.CoveredCount / coveredPerSignature
 	}
 	signatureCount := min(v.unpaidCount, signaturesPerTurn)
@@ -101,8 +109,17 @@ func (n *node) verifySignatures() {
 	if v.unpaidCount -= signatureCount; v.unpaidCount > 0 {
 		return
 	}
-	job := v.current
-	v.current = nil
+	if m.costScale == 0 && v.slot.Table != nil && v.current.Block != nil && !v.hasSlept {
+		v.hasSlept = true // On an infinitely fast machine, no member would see another's claim.
+		n.suspendVerifier(m.drawDuration(0, 5*time.Millisecond))
+		return
+	}
+	job := v.queue.Finish(v.current, n.readClock())
+	if v.current = nil; job == nil {
+		return
+	} else if v.slot.Table != nil {
+		m.chargeCost(signatureCost, len(job.Transfers)/coveredPerSignature)
+	}
 	confirm := func() {
 		n.engine.ConfirmJob(n.readClock(), job)
 		n.step()
@@ -112,6 +129,45 @@ func (n *node) verifySignatures() {
 	} else { // Without a delay, a block's verification on an infinitely fast machine would never race with anything.
 		n.scheduleTask(m.drawDuration(time.Millisecond, 10*time.Millisecond), confirm)
 	}
+}
+
+func (n *node) suspendVerifier(duration time.Duration) {
+	n.verifier.isSleeping = true
+	n.scheduleTask(duration, func() { n.verifier.isSleeping = false })
+}
+
+// followGroupSize keeps the process in a group of the size that its engine allows: the first of its machine and build with a free slot, or a new one.
+func (n *node) followGroupSize() {
+	v, size := &n.verifier, n.engine.GetMaxGroupSize()
+	if size == v.slot.GroupSize {
+		return
+	}
+	v.queue.Member.Leave()
+	if v.slot = (sharing.Slot{GroupSize: size, Authority: n.newAuthority()}); size < 2 {
+		return
+	}
+	var taken []sharing.Slot
+	for _, other := range n.cluster.nodes {
+		if other.machine != n.machine {
+			continue
+		}
+		if slot := other.verifier.slot; slot.Table != nil && slot.GroupSize == size && slot.Authority.Key == v.slot.Authority.Key {
+			taken = append(taken, slot)
+		}
+	}
+	v.slot.Table, v.slot.Index = findFreeSlot(taken)
+	v.queue.Member.Join(v.slot, n.machine.random.Uint64())
+}
+
+func findFreeSlot(taken []sharing.Slot) (*sharing.Table, int) {
+	for _, slot := range taken {
+		for index := range slot.GroupSize {
+			if !slices.ContainsFunc(taken, func(other sharing.Slot) bool { return other.Table == slot.Table && other.Index == index }) {
+				return slot.Table, index
+			}
+		}
+	}
+	return new(sharing.Table), 0
 }
 
 // addToCache reports whether the cache lacked the request.
