@@ -29,8 +29,6 @@ Most are by reading, and none has a test.
 - A host name with a trailing dot may fail TLS in Python and Node.js.
 - After a rollback, an old directory's commands other than `up`, `add` and `host remove` still act on the restored nodes. With agents of release 4, a stale `up` still creates removed nodes.
 - A node of release 4 admits a bare index from a plain HTTP client or the Go SDK. The check before a rollback misses a first keyed transfer that arrives during it.
-- Seen once, and not traced: `--keep-nonces` manifests of release 4 across a restore gave 106 missing and 26 extra payments with exit status 0, before the last fix of kept nonces.
 - A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.
 - Seen once: `drain` failed with ENOSPC on `record.json`, on a simulated full disk with a block size of 0.
 - The drain of an archive at 30,000/s, and answers just above the signature budget, were late in release 4. The simulator shows neither.
-- A new `replay --keep-nonces` without the receivers' keys, after one with them, reports paid rows as lost and exits with status 1.

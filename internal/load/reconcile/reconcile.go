@@ -44,6 +44,8 @@ type paymentState struct {
 	status   results.ExpectedOutcome
 	height   uint64
 	isListed bool
+	// isUnpaid is set by expectUnpaidRows.
+	isUnpaid bool
 }
 
 // accountState is what the results say about one account, and what else the chain did to it.
@@ -155,6 +157,7 @@ func readClosingBalances(path string, mapping *customers.Mapping) (map[uint32]ui
 
 func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error {
 	firstIndex, replays := len(r.replays), map[replayKey]*replayState{}
+	conflictingNonces := map[chain.NonceKey]bool{}
 	err := results.ScanFile(path, func(row results.Row) error {
 		switch _, isSameNetwork, _ := chain.ParseID(row.ID, genesis.Hash); {
 		case row.Expected.Outcome == "":
@@ -172,7 +175,9 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 		if row.Status == results.Pending {
 			r.openNonces[row.NonceKey()] = true
 		}
-		replays[key].addRow(row)
+		if replays[key].addRow(row); replays[key].startPosition.IsZero() && isExpectedConflict(row) {
+			conflictingNonces[row.NonceKey()] = true
+		}
 		r.addExpectation(row, replays[key])
 		return nil
 	})
@@ -184,7 +189,10 @@ func (r *reconciler) readExpectations(path string, genesis *chain.Genesis) error
 			r.uncountedPaths = append(r.uncountedPaths, path)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.expectUnpaidRows(path, conflictingNonces, replays)
 }
 
 // setOpeningBalances runs after the blocks are applied, which order the replays that have no height of their own.
@@ -283,7 +291,7 @@ func (r *reconciler) compareRow(path string, row results.Row) {
 	if _, isReused := r.reusedPayments[row.Payment]; isReused && (state.replay.path != path || state.replay.startHeight != row.StartHeight) {
 		return
 	}
-	if state.isListed || state.expected != row.Expected.Outcome || state.status == state.expected || state.status == "" && state.expected == results.ExpectUsedNonce {
+	if state.isListed || state.expected != row.Expected.Outcome && !state.isUnpaid || state.status == state.expected || state.status == "" && state.expected == results.ExpectUsedNonce {
 		return
 	}
 	state.isListed = true

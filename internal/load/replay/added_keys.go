@@ -15,7 +15,7 @@ import (
 )
 
 // A receiver can come to need its key after a replay has begun, so a resume accepts its trace with the column to_key appended.
-// The key changes a row's ID but not its nonce, so the row is still paid at most once. One that the chain has without a key keeps that form.
+// The key changes a row's ID but not its nonce, so the row is still paid at most once. One that the chain has, with or without a key, keeps that form.
 
 // hashWithoutKeyColumn returns the SHA-256 of the file at path without its last column, or zero unless that column is to_key.
 func hashWithoutKeyColumn(path string) (chain.Hash, error) {
@@ -47,14 +47,34 @@ func removeReceiverKey(payment chain.Payment) chain.Payment {
 	return payment
 }
 
-// findKeylessUses returns the transfers without a key, and without their references, that have used the nonce of a row with one.
-func (r *run) findKeylessUses(ctx context.Context, source *trace.Trace, recorded, current ledgerclient.AccountTable) (map[chain.Payment]bool, error) {
-	if len(source.ReceiverKeys) == 0 {
+// usedForms has the receiver key, or zero, of transfers on the chain, by their fields without the key and the reference.
+type usedForms map[chain.Payment]chain.PublicKey
+
+func (f usedForms) addUse(use ledgerclient.NonceUse) {
+	if use.State == ledgerclient.NonceUsed && !use.IsAccountChange() {
+		f[removeReference(removeReceiverKey(use.Payment))] = use.PublicKey
+	}
+}
+
+// chooseForm adds or removes the key of payment if the chain has it in the other form.
+func (f usedForms) chooseForm(payment chain.Payment) chain.Payment {
+	if key, isUsed := f[removeReference(removeReceiverKey(payment))]; isUsed && (key.IsZero() || payment.PublicKey.IsZero()) {
+		payment.PublicKey = key
+	}
+	return payment
+}
+
+// findUsedForms looks up the used nonces of the rows that another run may have sent in the other form.
+func (r *run) findUsedForms(ctx context.Context, source *trace.Trace, recorded, current ledgerclient.AccountTable) (usedForms, error) {
+	mayLackKey := func(receiver uint32) bool {
+		return r.options.KeepNonces && int(receiver) >= r.ledger.Genesis.AccountCount
+	}
+	if len(source.ReceiverKeys) == 0 && !mayLackKey(source.HighestKeylessReceiver) {
 		return nil, nil
 	}
 	var keys []chain.NonceKey
 	err := r.visitRecordedRows(ctx, source, recorded, nil, func(row plannedRow) error {
-		if !row.payment.PublicKey.IsZero() && row.payment.Nonce < current.NextNonces[row.payment.From] {
+		if (!row.payment.PublicKey.IsZero() || mayLackKey(row.payment.To)) && row.payment.Nonce < current.NextNonces[row.payment.From] {
 			keys = append(keys, row.payment.NonceKey())
 		}
 		return nil
@@ -62,18 +82,6 @@ func (r *run) findKeylessUses(ctx context.Context, source *trace.Trace, recorded
 	if err != nil {
 		return nil, err
 	}
-	uses := map[chain.Payment]bool{}
-	return uses, r.ledger.LookUpNonces(ctx, slices.Values(keys), func(use ledgerclient.NonceUse) {
-		if use.State == ledgerclient.NonceUsed && use.PublicKey.IsZero() {
-			uses[removeReference(use.Payment)] = true
-		}
-	})
-}
-
-// chooseForm removes the key of payment if the chain has it without one.
-func (l *recordedLoad) chooseForm(payment chain.Payment) chain.Payment {
-	if keyless := removeReceiverKey(payment); l.keylessUses[removeReference(keyless)] {
-		return keyless
-	}
-	return payment
+	forms := usedForms{}
+	return forms, r.ledger.LookUpNonces(ctx, slices.Values(keys), forms.addUse)
 }

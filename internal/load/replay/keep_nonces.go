@@ -24,7 +24,7 @@ type nonceUses map[chain.NonceKey]keptNonceUse
 
 type keptNonceUse struct {
 	ledgerclient.NonceUse
-	// isRow is set if the transfer is a row of the trace, apart from its reference and a missing receiver key.
+	// isRow is set if the transfer is a row of the trace, apart from its reference and a receiver key that only one of them has.
 	isRow bool
 }
 
@@ -47,25 +47,44 @@ func lookUpOldNonces(ctx context.Context, ledger *ledgerclient.Client, source *t
 		if err != nil {
 			return nil, err
 		}
-		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed &&
-			(removeReference(use.Payment) == row.Payment || removeReference(use.Payment) == removeReceiverKey(row.Payment)) {
+		if use := uses[row.NonceKey()]; row.HasNonce && use.State == ledgerclient.NonceUsed && ledgerclient.IsSamePayment(use.Payment, row.Payment) {
 			uses[row.NonceKey()] = keptNonceUse{use.NonceUse, true}
 		}
 	}
 	return uses, nil
 }
 
-// listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and those that have
-// expired or that any transfer but a row has used, so that their rows are reported as lost.
+// isLost reports whether the nonce has expired, or any transfer but a row has used it.
+func (use keptNonceUse) isLost() bool {
+	return use.State == ledgerclient.NonceExpired || use.State == ledgerclient.NonceUsed && !use.isRow
+}
+
+// listUnpaid returns the nonces whose rows are still expected to be paid: the unused ones, and the lost ones, so that their rows are reported.
 func (uses nonceUses) listUnpaid() map[uint32][]uint64 {
 	unpaid := map[uint32][]uint64{}
 	for key, use := range uses {
-		isTaken := use.State == ledgerclient.NonceUsed && !use.isRow
-		if use.State == ledgerclient.NonceUnused || use.State == ledgerclient.NonceExpired || isTaken {
+		if use.State == ledgerclient.NonceUnused || use.isLost() {
 			unpaid[key.Account] = append(unpaid[key.Account], key.Nonce)
 		}
 	}
 	return unpaid
+}
+
+// listUnexpectedLosses returns the lost nonces that are not among the gapNonces of a manifest. Its writer was release 4,
+// which took every used nonce for its row's, or the chain has been replaced since.
+func (uses nonceUses) listUnexpectedLosses(gapNonces map[uint32][]uint64) map[chain.NonceKey]bool {
+	losses := map[chain.NonceKey]bool{}
+	for key, use := range uses {
+		if use.isLost() {
+			losses[key] = true
+		}
+	}
+	for account, nonces := range gapNonces {
+		for _, nonce := range nonces {
+			delete(losses, chain.NonceKey{Account: account, Nonce: nonce})
+		}
+	}
+	return losses
 }
 
 // listReferences returns the reference of each use that has one, by its other fields.
@@ -79,15 +98,15 @@ func (uses nonceUses) listReferences() map[chain.Payment]uint64 {
 	return references
 }
 
-// listKeylessRows is findKeylessUses for the rows that keep their nonces.
-func (uses nonceUses) listKeylessRows() map[chain.Payment]bool {
-	rows := map[chain.Payment]bool{}
+// listForms is findUsedForms for the rows that keep their nonces, and whose receivers are not among the first genesisAccountCount.
+func (uses nonceUses) listForms(genesisAccountCount int) usedForms {
+	forms := usedForms{}
 	for _, use := range uses {
-		if use.isRow && use.PublicKey.IsZero() {
-			rows[removeReference(use.Payment)] = true
+		if use.isRow && int(use.To) >= genesisAccountCount {
+			forms.addUse(use.NonceUse)
 		}
 	}
-	return rows
+	return forms
 }
 
 func removeReference(payment chain.Payment) chain.Payment {

@@ -56,11 +56,11 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		}
 	}
 	keptReferences := uses.listReferences()
-	if !r.isResumed() && len(source.ReceiverKeys) > 0 {
-		r.keylessUses = uses.listKeylessRows()
+	if !r.isResumed() {
+		r.usedForms = uses.listForms(r.ledger.Genesis.AccountCount)
 	}
 	if r.start = (replayStart{height: r.startHeight, balances: table.Balances}); r.isResumed() {
-		if r.keylessUses, err = r.findKeylessUses(ctx, source, table, current); err != nil {
+		if r.usedForms, err = r.findUsedForms(ctx, source, table, current); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
 		} else if r.start, err = r.locateStart(ctx, source, table, current, keptReferences); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)
@@ -75,11 +75,11 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		return err
 	}
 	if r.isResumed() {
-		recorded.resumedNextNonces = current.NextNonces
+		recorded.resumedNextNonces, recorded.unexpectedLosses = current.NextNonces, uses.listUnexpectedLosses(r.manifest.GapNonces)
 	} else if err := r.createManifest(ctx, recorded, table, uses); err != nil {
 		return err
 	}
-	recorded.applyManifest(r.manifest, keptReferences, r.keylessUses)
+	recorded.applyManifest(r.manifest, keptReferences, r.usedForms)
 	if r.isResumed() {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)

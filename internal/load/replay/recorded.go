@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -39,8 +40,9 @@ type recordedLoad struct {
 	// unless keptReferences has an equal transfer on the chain, whose retry it is.
 	reference      uint64
 	keptReferences map[chain.Payment]uint64
-	// keylessUses is the result of findKeylessUses.
-	keylessUses map[chain.Payment]bool
+	usedForms      usedForms
+	// unexpectedLosses has the nonces whose first rows the model takes for repeats, although they were never paid.
+	unexpectedLosses map[chain.NonceKey]bool
 	// resumedNextNonces has the next nonces at the start of a resumed run, and is nil for any other.
 	resumedNextNonces []uint64
 }
@@ -62,8 +64,8 @@ func newRecordedLoad(options Options, source *trace.Trace, table ledgerclient.Ac
 }
 
 // applyManifest must precede listSteps.
-func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64, keylessUses map[chain.Payment]bool) {
-	l.reference, l.keptReferences, l.keylessUses = m.Reference, keptReferences, keylessUses
+func (l *recordedLoad) applyManifest(m *manifest, keptReferences map[chain.Payment]uint64, forms usedForms) {
+	l.reference, l.keptReferences, l.usedForms = m.Reference, keptReferences, forms
 	for account, nonces := range m.GapNonces {
 		for _, nonce := range nonces {
 			l.model.unusedBelow[chain.NonceKey{Account: account, Nonce: nonce}] = true
@@ -167,7 +169,7 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
 		random := rand.New(rand.NewPCG(l.options.Seed, 0))
 		offsets := make([]senderOffsets, len(l.trace.Senders))
-		isRepeated := l.resumedNextNonces != nil
+		isRepeated, losses := l.resumedNextNonces != nil, maps.Clone(l.unexpectedLosses)
 		var position, injectedCount uint64
 		for row, err := range l.trace.ReadRows(context.Background()) {
 			if err != nil {
@@ -190,20 +192,23 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 			default:
 				nonceSource = results.NonceFromTrace
 			}
-			if row.Payment = l.chooseForm(row.Payment); nonceSource == results.NonceFromTrace {
+			if row.Payment = l.usedForms.chooseForm(row.Payment); nonceSource == results.NonceFromTrace {
 				row.Reference = l.keptReferences[removeReference(row.Payment)]
 			}
 			isRepeated = isRepeated && row.Nonce < l.resumedNextNonces[row.From]
 			next.isRepeated = isRepeated
 			expected := l.model.executePayment(row.Payment)
-			expected.NonceSource = nonceSource
+			if expected.NonceSource = nonceSource; losses[row.NonceKey()] {
+				expected.Outcome = results.ExpectAccepted // The model's balances stay those of the manifest's other runs.
+				delete(losses, row.NonceKey())
+			}
 			next.rows = []plannedRow{{row.Index, row.Payment, row.Labels, expected}}
 			if l.isRivalDue(position, injectedCount) {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
 				rival.PublicKey = l.trace.ReceiverKeys[rival.To]
-				rival = l.chooseForm(rival)
+				rival = l.usedForms.chooseForm(rival)
 				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival, expected: l.model.executePayment(rival)})
 				injectedCount++
 			}

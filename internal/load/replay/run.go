@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -42,8 +41,7 @@ const (
 
 // run is the state of one call of Run. One goroutine uses it.
 type run struct {
-	// keylessUses is the result of findKeylessUses.
-	keylessUses map[chain.Payment]bool
+	usedForms usedForms
 
 	network ledgerclient.Network
 	ledger  *ledgerclient.Client

@@ -115,7 +115,7 @@ func (r *run) visitRecordedRows(ctx context.Context, source *trace.Trace, record
 	if err != nil {
 		return err
 	}
-	load.applyManifest(r.manifest, keptReferences, r.keylessUses)
+	load.applyManifest(r.manifest, keptReferences, r.usedForms)
 	for next, err := range load.listSteps() {
 		for index := 0; err == nil && index < len(next.rows); index++ {
 			err = visit(next.rows[index])

@@ -1,6 +1,9 @@
 package replay
 
 import (
+	"os"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +98,32 @@ func TestRepeatedKeptNoncesAcceptTheRivalsOfAnotherSeed(t *testing.T) {
 	options.Seed = 2
 	second, _ := network.runLoad(t.Context(), options)
 	knownissue.ExpectFailure(t, "repeated-kept-nonces-blame-own-rivals", second.Check())
+}
+
+// Release 4 gave the first trace's row without a nonce the nonce that the second trace keeps, and expected a repeat there.
+func TestKeptNonceThatRelease4TookForARepeatIsLost(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,1,0\n0,0,1,2,\n"), KeepNonces: true, usesAdjacentNonces: true})
+	// Only the second row is unpaid: the third repeats the first trace, and is the rival of the first.
+	second, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,2,4,0\n0,0,1,8,1\n0,0,1,1,0\n0,0,1,16,2\n"), KeepNonces: true})
+	stored, err := readManifest(second.ManifestPath)
+	require.NoError(t, err)
+	stored.GapNonces = nil
+	require.NoError(t, stored.writeFile(second.ManifestPath))
+	resultsPath := writeTrace(t, "")
+	resumed, err := Run(t.Context(), network, Options{ResumePath: second.ManifestPath, ResultsPath: resultsPath})
+	require.NoError(t, err)
+	require.ErrorContains(t, resumed.Check(), "1 payments of the trace were not made")
+	require.EqualValues(t, 19, network.sumPaidAmounts())
+	expected := network.reconcileResults(resultsPath).Format()
+	require.Equal(t, 1, strings.Count(expected, "it is absent"), expected)
+
+	contents, err := os.ReadFile(resultsPath)
+	require.NoError(t, err)
+	earlier := regexp.MustCompile(`(nonce_conflict,.*),accepted,`).ReplaceAll(contents, []byte("$1,used_nonce,"))
+	require.NotEqual(t, contents, earlier)
+	require.NoError(t, os.WriteFile(resultsPath, earlier, 0o600))
+	removePositions(t, second.ManifestPath, resultsPath)
+	require.Equal(t, 1, strings.Count(network.reconcileResults(resultsPath).Format(), "it is absent"))
 }

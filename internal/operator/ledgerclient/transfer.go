@@ -49,16 +49,31 @@ func (c *Client) SendPayment(ctx context.Context, payment chain.Payment) (*Recei
 	return receipt, errors.Join(err, leaseErr, lease.Release())
 }
 
-// RepeatPayment is SendPayment for a caller that knows no reference. If a payment that differs only in its
-// reference has used the nonce, it returns the Receipt of that one, since a rejection would invite a second payment.
+// IsSamePayment reports whether a and b differ at most in their references, and in a receiver key that only one of them has.
+func IsSamePayment(a, b chain.Payment) bool {
+	if !a.IsAccountChange() && !b.IsAccountChange() {
+		a.PublicKey, b.PublicKey = cmp.Or(a.PublicKey, b.PublicKey), cmp.Or(b.PublicKey, a.PublicKey)
+	}
+	a.Reference = b.Reference
+	return a == b
+}
+
+// RepeatPayment is SendPayment for a caller that knows no reference. If a transfer for which IsSamePayment
+// holds has used the nonce, it returns the Receipt of that one, since a rejection would invite a second payment.
 func (c *Client) RepeatPayment(ctx context.Context, payment chain.Payment) (*Receipt, error) {
 	receipt, err := c.SendPayment(ctx, payment)
 	if receipt == nil {
 		return nil, err
 	}
 	winner, _, parseErr := chain.ParseID(receipt.WinnerID, c.Genesis.Hash)
-	if payment.Reference = winner.Reference; parseErr != nil || payment != winner {
+	if parseErr != nil || !IsSamePayment(payment, winner) {
 		return receipt, err
+	} else if winner.PublicKey.IsZero() && !payment.PublicKey.IsZero() { // The winner may have paid another owner of the index.
+		if receiver, readErr := c.ReadAccount(ctx, payment.To); readErr != nil {
+			return nil, fmt.Errorf("transfer %s has used the nonce, and may be this payment without its receiver's key: %w", receipt.WinnerID, readErr)
+		} else if receiver.OpeningKey != payment.PublicKey.String() {
+			return receipt, err
+		}
 	}
 	if receipt, err = c.submitPayment(ctx, winner); receipt == nil {
 		receipt = &Receipt{Result: client.Result{ID: winner.FormatID(c.Genesis.Hash), Status: client.StatusPending}, Payment: client.Payment(winner)}

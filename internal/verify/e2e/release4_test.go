@@ -224,6 +224,29 @@ func TestResumeKeepsTheTraceWithAddedReceiverKeys(t *testing.T) {
 	require.EqualValues(t, 3, n.getBalance(index))
 }
 
+func TestPaymentIsRepeatedWithOrWithoutItsReceiverKey(t *testing.T) {
+	const index = 10
+	t.Parallel()
+	n, directory := newNetwork(t), t.TempDir()
+	n.runCommand("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	_, key := n.generateKeyFile("customer.key")
+	_, otherKey := n.generateKeyFile("other.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	barePath, keyedPath, manifestPath := filepath.Join(directory, "bare.csv"), filepath.Join(directory, "keyed.csv"), filepath.Join(directory, "trace.manifest")
+	require.NoError(t, os.WriteFile(barePath, fmt.Appendf(nil, "time_ms,from,to,amount,nonce\n0,1,%d,1,0\n1000,1,%[1]d,2,1\n", index), 0o600))
+	require.NoError(t, os.WriteFile(keyedPath, fmt.Appendf(nil, "time_ms,from,to,amount,nonce,to_key\n0,1,%d,1,0,%s\n1000,1,%[1]d,2,1,%[2]s\n", index, key), 0o600))
+	n.runCommand("replay %s --keep-nonces --manifest %s --duration 500ms", barePath, manifestPath)
+	n.runCommand("replay %s --keep-nonces", keyedPath)
+	n.runCommand("replay %s --keep-nonces", barePath)
+	n.runCommand("replay --resume %s --duration 2s --results %s", manifestPath, n.getResultsPath())
+	n.runCommand("reconcile --results %s", n.getResultsPath())
+
+	n.runCommand("transfer --from 1 --to %d --amount 1 --nonce 0 --to-key %s", index, key)
+	n.runCommand("transfer --from 1 --to %d --amount 2 --nonce 1", index)
+	require.NotZero(t, n.startCommand("transfer --from 1 --to %d --amount 1 --nonce 0 --to-key %s", index, otherKey).waitForExit())
+	require.EqualValues(t, 3, n.getBalance(index))
+}
+
 func TestUpRefusesAStoppedRelease4NodeAfterATransferWithAReceiverKey(t *testing.T) {
 	const index = 10
 	n := newRelease4Network(t)
