@@ -13,8 +13,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - Seen once, in system seed 43908: a resync failed while its host was down, so its announcement was not withdrawn. For its 3 minutes the node counted as down, and a `restart` beside another fault timed out. `withdrawAnnouncement` forgets the entry after a failure.
 - Seen once, in system seed 43934: one directory drained a node whose host was cut off. It ran again after the heal, and the other directory's `up` kept it. The first then refused a rolling restart, and advised another `drain`.
 - Seen once, in system seed 21 with `-actions remove-host -episodes 2`: overlapping removals left only draining nodes. Each `drain` was then refused for the quorum, and `add` found no running node to join.
-- Seen once, in system seed 45405: `down` succeeded while another directory's `churn` started the first node of a spare host, and that node kept running. The host had no `stopped-at`; by reading, `RecordStopTask` writes none before a host has the genesis.
-- Seen once, in `TestRecoverKeepsTheBranchThatTheOperatorNames`: `recover --keep` asked for `--destroyed` because the rival epoch was the shorter one. By reading, `markDisputedDisks` compares the vote sequences of different epochs, so the refusal depends on their lengths. The test now makes the rival longer.
 
 ## From the fixes since release 4
 

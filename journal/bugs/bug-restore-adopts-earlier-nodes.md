@@ -6,6 +6,6 @@ Found by a model that tested real processes.
 
 **Cause.** Such a host took no new node, but stayed in the list, and both networks have one genesis.
 
-**Fix.** `restore` names that host and refuses before it creates anything. A host that is silent then is not checked.
+**Fix.** `restore` names that host and refuses before it creates anything. [So it does for a silent host](bug-restore-beside-silent-host.md).
 
 **Test.** `TestRestoreRefusesAHostThatMissedTheDeletion`.

@@ -9,7 +9,6 @@
 
 **Fix.** `restart --to-release` publishes the registry first, which costs one observation. A shutdown also fails if every listed node has drained.
 
-**Open.** If no registry exists yet and all listed nodes are only stopped, `down` still misses the other hosts. Reading the roster from a
-stopped node's disk would close that. `TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped` is its expected failure.
+[A later fix](bug-down-misses-unregistered-host.md) covers listed nodes that are only stopped.
 
 **Tests.** `TestUpgradePublishesTheHostsOfAnEarlierRelease`, `TestDownFailsIfAllListedNodesHaveDrained`.

@@ -64,17 +64,15 @@ func (f usedForms) chooseForm(payment chain.Payment) chain.Payment {
 	return payment
 }
 
-// findUsedForms looks up the used nonces of the rows that another run may have sent in the other form.
+// findUsedForms looks up the used nonces of the rows to opened accounts, which another run may have sent in the other form.
 func (r *run) findUsedForms(ctx context.Context, source *trace.Trace, recorded, current ledgerclient.AccountTable) (usedForms, error) {
-	mayLackKey := func(receiver uint32) bool {
-		return r.options.KeepNonces && int(receiver) >= r.ledger.Genesis.AccountCount
-	}
-	if len(source.ReceiverKeys) == 0 && !mayLackKey(source.HighestKeylessReceiver) {
+	isOpened := func(receiver uint32) bool { return int(receiver) >= r.ledger.Genesis.AccountCount }
+	if len(source.ReceiverKeys) == 0 && !isOpened(source.HighestKeylessReceiver) {
 		return nil, nil
 	}
 	var keys []chain.NonceKey
 	err := r.visitRecordedRows(ctx, source, recorded, nil, func(row plannedRow) error {
-		if (!row.payment.PublicKey.IsZero() || mayLackKey(row.payment.To)) && row.payment.Nonce < current.NextNonces[row.payment.From] {
+		if isOpened(row.payment.To) && row.payment.Nonce < current.NextNonces[row.payment.From] {
 			keys = append(keys, row.payment.NonceKey())
 		}
 		return nil

@@ -135,7 +135,7 @@ func (r *run) proveNotKept(ctx context.Context, recorded *recordedLoad) error {
 	ownErr := r.ledger.LookUpNonces(ctx, slices.Values(ownNonces), func(use ledgerclient.NonceUse) {
 		for _, row := range rowsByOwnNonce[use.NonceKey()] {
 			switch key := (chain.NonceKey{Account: use.From, Nonce: row.assignedNonce}); {
-			case use.State == ledgerclient.NonceUsed && (use.Payment == row.payment || use.Payment == removeReceiverKey(row.payment)) && !r.start.isAfter(use):
+			case use.State == ledgerclient.NonceUsed && use.Reference == 0 && ledgerclient.IsSamePayment(use.Payment, row.payment) && !r.start.isAfter(use):
 				conflictsByAssignedNonce[key] = fmt.Errorf("row %d was executed with its own nonce at height %d", row.index, use.Height)
 			case use.State == ledgerclient.NoncePruned && (use.Nonce >= recorded.firstNonces[use.From] || !r.start.isAfter(use) || isStartDiscarded()):
 				conflictsByAssignedNonce[key] = fmt.Errorf("row %d may have been executed with its own nonce, whose transfer no node stores", row.index)

@@ -32,6 +32,22 @@ func (e *Executor) SetDefaultVerification(ctx context.Context, mode chain.Verifi
 	})
 }
 
+// CheckNotRestoredSince returns spec.ErrRestoredSince if a host that answers holds a later restore. It must precede
+// any change that ends with PublishSettings, which would refuse only after that change.
+func (e *Executor) CheckNotRestoredSince(ctx context.Context) error {
+	current, err := e.ReadState()
+	if err != nil || len(current.Hosts) == 0 {
+		return err
+	}
+	descriptions, _ := observe.DescribeHosts(ctx, e.GroupAllHosts(current))
+	for _, description := range descriptions {
+		if err := current.CheckNotRestoredSince(description); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
 func (e *Executor) changeSettings(ctx context.Context, change func(*spec.Settings)) error {
 	var addresses []string
 	err := e.UpdateState(ctx, func(current *spec.State) error {

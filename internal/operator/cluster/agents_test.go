@@ -66,7 +66,7 @@ func (a *testAgent) serve(t testing.TB) {
 	t.Helper()
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.ConfigureTask, host.RecordStopTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask,
+	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.ConfigureTask, host.RecordStopTask, observe.AddressBookTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask,
 		host.ReadRegistryTask, host.MergeRegistryTask, host.ClaimNamesTask}
 	for _, task := range a.extraTasks {
 		if !slices.ContainsFunc(server.Tasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {

@@ -111,3 +111,26 @@ func TestDownCancelsACommandThatHasNotObservedTheHost(t *testing.T) {
 	require.ErrorIs(t, err, spec.ErrNetworkStopped)
 	runUp(t, second)
 }
+
+func TestDownCancelsTheFirstStartOnASpareHost(t *testing.T) {
+	t.Parallel()
+	first := newNetwork(t)
+	spare := startAgent(t, first, host.Options{Site: "west"})
+	startOnAgents(t, first, 2, startAgent(t, first, host.Options{Site: "east"}))
+	require.NoError(t, addHosts(t.Context(), first, []string{spare.address}))
+	local := host.NewLocal(spare.options)
+	runDown(t, first)
+	require.False(t, local.HasNodes())
+
+	// These are the remaining calls of a command that began before the stop.
+	current, err := first.ReadState()
+	require.NoError(t, err)
+	entry := spec.NodeEntry{Node: inventory.Node{Name: "n2", Site: "west", Host: spare.address}, FirstRelease: host.DefaultRelease}
+	_, hostFailures, err := createOnHosts(t.Context(), first, current, []spec.NodeEntry{entry}, provisioning{})
+	require.NoError(t, err)
+	require.Empty(t, hostFailures)
+	failures, err := local.ApplyAction(t.Context(), host.ActionRequest{Action: host.Start, Names: []string{"n2"}, CommandStart: host.CommandStart{Age: time.Hour}})
+	require.NoError(t, err)
+	require.Len(t, failures, 1)
+	require.Contains(t, failures[0].Reason, host.ErrNetworkStopped.Error())
+}

@@ -39,6 +39,9 @@ func surveyFirstHosts(ctx context.Context, network *apply.Executor, current *spe
 		if origin != nil && descriptions[record.Address].GenesisHash == origin.Genesis.Hash {
 			return nil, nil, fmt.Errorf("host %s still holds the network of the backup: leave it out of the hosts file, "+
 				"or stop its agent and validators and delete its genesis and nodes directories", record.Address)
+		} else if _, hasAnswered := descriptions[record.Address]; origin != nil && !hasAnswered {
+			return nil, nil, fmt.Errorf("host %s cannot be checked, and may still run validators of the backup's chain: %w. "+
+				"Start its agent or, if no validator runs there again, leave it out of the hosts file", record.Address, failures[record.Address])
 		}
 	}
 	if locations := listLocations(current, descriptions, failures, current.Settings.FirstRelease); len(locations) > 0 {

@@ -120,6 +120,11 @@ func (r *rollout) announceSettings(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.Verify != "" || len(r.HistoryStores.URLs) > 0 || r.RetentionBytes != 0 {
+		if err := r.network.CheckNotRestoredSince(ctx); err != nil {
+			return err
+		}
+	}
 	if r.Verify != "" {
 		if err := r.network.SetDefaultVerification(ctx, r.Verify); err != nil {
 			return err

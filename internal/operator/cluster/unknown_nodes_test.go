@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,12 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 func changeStoredState(t *testing.T, network *apply.Executor, change func(*spec.State)) {
@@ -137,18 +138,48 @@ func TestUpgradePublishesTheHostsOfAnEarlierRelease(t *testing.T) {
 	require.Empty(t, running)
 }
 
+// recordMembers writes the roster that a validator records while it serves, which a mock does not.
+func recordMembers(t *testing.T, hosting *testAgent, name string, members []inventory.Node) {
+	t.Helper()
+	epochs, err := host.NewLocal(hosting.options).OpenLineage(name)
+	require.NoError(t, err)
+	require.NoError(t, epochs.RecordMembers(collections.Map(members, func(member inventory.Node) p2p.Peer {
+		return p2p.Peer{Validator: chain.Validator{ID: chain.ValidatorID(1 + inventory.ParseNodeIndex(member.Name)), Name: member.Name}, APIURL: member.APIURL}
+	})))
+}
+
 func TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped(t *testing.T) {
 	t.Parallel()
-	outdated, network, agents := startWithUnregisteredHost(t)
-	_, err := network.ApplyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: []string{"n0", "n1"}})
-	require.NoError(t, err)
-	var violation error
-	if _, err = Down(t.Context(), outdated, DownOptions{}); err == nil {
-		if _, running := listHostedNames(t, agents[1]); len(running) > 0 {
-			violation = fmt.Errorf("down has succeeded while %v runs", running)
-		}
+	for name, test := range map[string]struct {
+		stoppedNames []string
+		// informedNames have n2 in their roster.
+		informedNames []string
+		isRefused     bool
+	}{
+		"running":               {[]string{"n0", "n1"}, []string{"n0"}, true},
+		"silent":                {[]string{"n0", "n1", "n2"}, []string{"n0", "n1"}, true},
+		"in an outdated roster": {[]string{"n0", "n1", "n2"}, []string{"n0"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			outdated, network, agents := startWithUnregisteredHost(t)
+			_, err := network.ApplyAction(t.Context(), host.ActionRequest{Action: host.Stop, Names: test.stoppedNames})
+			require.NoError(t, err)
+			nodes, err := network.ListNodes()
+			require.NoError(t, err)
+			recordMembers(t, agents[0], "n1", nodes[:2])
+			for _, informedName := range test.informedNames {
+				recordMembers(t, agents[0], informedName, nodes)
+			}
+			if test.isRefused {
+				requireUncheckedShutdown(t, outdated, "no listed host controls n2")
+				require.NoError(t, addHosts(t.Context(), outdated, []string{agents[1].address}))
+			}
+			runDown(t, outdated)
+			_, running := listHostedNames(t, agents[1])
+			require.Empty(t, running)
+		})
 	}
-	knownissue.ExpectFailure(t, "down-misses-unregistered-host", violation)
 }
 
 func TestDirectoryFollowsAHostThatOnlyOneRegistryLists(t *testing.T) {
@@ -199,6 +230,11 @@ func TestDirectoryFromBeforeARestoreChangesNoHostOrNode(t *testing.T) {
 	require.NoError(t, network.PublishSettings(t.Context(), []string{first.address, second.address}))
 	changeStoredState(t, outdated, func(current *spec.State) { current.DeleteNodes([]string{"n9"}) })
 
+	_, restartErr := Restart(t.Context(), outdated, plan.RestartOptions{Selector: plan.Selector{All: true}, RetentionBytes: 32 << 20})
+	require.ErrorIs(t, restartErr, spec.ErrRestoredSince)
+	unchanged, stateErr := outdated.ReadState()
+	require.NoError(t, stateErr)
+	require.Zero(t, unchanged.Settings.RetentionBytes)
 	require.ErrorIs(t, outdated.SetDefaultRetention(t.Context(), 64<<20), spec.ErrRestoredSince)
 	_, err := Up(t.Context(), outdated, UpOptions{})
 	require.ErrorIs(t, err, spec.ErrRestoredSince)

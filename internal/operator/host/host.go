@@ -11,8 +11,8 @@
 //	settings.json            the launcher's settings, stored for a later attach
 //	releases/NAME            one binary for each release; .NAME.json has its version
 //	snapshots/HASH           snapshot files for new nodes
-//	nodes/stopped-at         when the network was last stopped
-//	nodes/down-at            when 'down' last stopped it
+//	stopped-at               when the network was last stopped
+//	down-at                  when 'down' last stopped it
 //	nodes/nX/record.json     ports, release, intended state and process identity
 //	nodes/nX/should-run      deleted by a stop that cannot write the record
 //	nodes/nX/node.json       the validator's configuration

@@ -37,7 +37,7 @@ const (
 	releasesDirectoryName  = "releases"
 	snapshotsDirectoryName = "snapshots"
 
-	// These match what snownet writes to its subdirectories. All other files there are the user's.
+	// These match what any release writes to its subdirectories. All other files there are the user's.
 	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName + `|` + downFileName
 	snapshotEntryPattern = `[0-9a-f]{64}`
 	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays|registry|claimed-names)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
@@ -222,6 +222,7 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	err = errors.Join(
 		statefile.RemoveMatching(l.Environment.Files, l.getPath(nodesDirectoryName), nodeEntryPattern),
 		statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
+		statefile.RemoveTree(l.Environment.Files, l.getPath(stopFileName)), statefile.RemoveTree(l.Environment.Files, l.getPath(downFileName)),
 		statefile.RemoveTree(l.Environment.Files, l.getPath(settingsFileName)), l.deleteRegistry())
 	// An operator who shares the root directory still needs the genesis.
 	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {

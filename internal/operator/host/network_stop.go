@@ -9,7 +9,8 @@ import (
 	"rowena.example/snownet/internal/platform/statefile"
 )
 
-// These files, beside the nodes' directories, hold NetworkStop.UnixNs and NetworkStop.DownUnixNs.
+// These files hold NetworkStop.UnixNs and NetworkStop.DownUnixNs. They are in the root directory, since a host that
+// has no genesis or node yet needs them too: an earlier command may be about to create its first node.
 const (
 	stopFileName = "stopped-at"
 	downFileName = "down-at"
@@ -26,11 +27,8 @@ type RecordStopRequest struct {
 
 // RecordStopTask cancels the commands of every directory that have begun by now.
 var RecordStopTask = Task[RecordStopRequest, struct{}]{Name: "record-stop", Run: func(_ context.Context, local *Local, request RecordStopRequest) (struct{}, error) {
-	if genesisHash, err := local.GetGenesisHash(); err != nil || genesisHash.IsZero() {
-		return struct{}{}, err
-	}
 	writeTime := func(fileName string) error {
-		return statefile.WriteJSON(local.Environment.Files, local.getPath(nodesDirectoryName, fileName), time.Now().UnixNano())
+		return statefile.WriteJSON(local.Environment.Files, local.getPath(fileName), time.Now().UnixNano())
 	}
 	if err := writeTime(stopFileName); err != nil || request.IsTemporary {
 		return struct{}{}, err
@@ -63,11 +61,11 @@ func (c CommandStart) IsBefore(stop NetworkStop) bool {
 }
 
 func (l *Local) readLastStop() NetworkStop {
-	unixNs, err := statefile.ReadJSON[int64](l.getPath(nodesDirectoryName, stopFileName))
+	unixNs, err := statefile.ReadJSON[int64](l.getPath(stopFileName))
 	if err != nil {
 		return NetworkStop{}
 	}
-	downUnixNs, _ := statefile.ReadJSON[int64](l.getPath(nodesDirectoryName, downFileName)) // 0 means none.
+	downUnixNs, _ := statefile.ReadJSON[int64](l.getPath(downFileName)) // 0 means none.
 	return NetworkStop{unixNs, time.Since(time.Unix(0, unixNs)), downUnixNs}
 }
 

@@ -34,13 +34,9 @@ func (o *Observer) QueryWholeNetwork(ctx context.Context, limits StatusLimits) (
 	recorded := collections.Map(current.UnmanagedNodes, func(node inventory.Node) inventory.NodeStatus {
 		return inventory.NodeStatus{Node: node, Health: inventory.HealthUnreachable}
 	})
-	inventory.ProbeNodes(ctx, o.GetConnector(), recorded, current.GenesisHash, func(inventory.NodeStatus) bool { return true })
-	for index, status := range recorded {
-		if status.Detail != nil {
-			recorded[index].Release = status.Detail.Release
-		}
-	}
+	o.probeUnlistedNodes(ctx, current, recorded)
 	observed.addMembers(recorded, current)
+	observed.addMembers(o.findUnlistedPeers(ctx, current, observed.Inventory), current)
 	return observed, context.Cause(ctx)
 }
 

@@ -26,9 +26,18 @@ func (r *recoverer) markDisputedDisks(ctx context.Context) {
 		// A node that cannot read its receipts disputes no disk when it runs either.
 		sequences, _ := heardSequencesTask.Call(ctx, r.disks.hosts[name], diskRequest{Name: name, Head: r.branch.Head})
 		for index := range r.nodes {
-			if node := &r.nodes[index]; sequences[node.Key] > node.Sequence {
+			if node := &r.nodes[index]; sequences[node.Key] > r.branch.getLoggedSequence(*node) {
 				node.isDisputed = true
 			}
 		}
 	}
+}
+
+// getLoggedSequence returns the sequence up to which the log of node has its votes in the epoch of b. A log
+// that continues in another epoch, outside b, has given its sequences to other votes, so it proves none.
+func (b *Branch) getLoggedSequence(node Node) uint64 {
+	if node.Epoch != b.Head.Epoch && !b.contains[node.BlockID] {
+		return 0
+	}
+	return node.Sequence
 }

@@ -119,7 +119,7 @@ func Recover(ctx context.Context, network *apply.Executor, options Options) (*Re
 			return nil, err
 		}
 	}
-	if err := r.guard.checkBeforeStopping(); err != nil {
+	if err := cmp.Or(network.CheckNotRestoredSince(ctx), r.guard.checkBeforeStopping()); err != nil {
 		return nil, err
 	}
 	if r.releases, err = network.ListReleases(ctx); err != nil {

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -55,7 +56,7 @@ var (
 // ListTasks returns the tasks that an agent must run for Recover.
 func ListTasks() []host.AnyTask {
 	return []host.AnyTask{
-		surveyTask, proofTask, heardSequencesTask, peersTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
+		surveyTask, proofTask, heardSequencesTask, observe.AddressBookTask, lockedBlockTask, recentBlocksTask, blocksTask, exportTask, importTask, tipTask, setReleaseTask, announceTask, acceptTask,
 		listStoreTask, readStoreTask,
 	}
 }

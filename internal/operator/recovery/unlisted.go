@@ -10,9 +10,9 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -28,23 +28,6 @@ const (
 	stallTimeout        = 6 * time.Second
 	contactPollInterval = 200 * time.Millisecond
 )
-
-// addressBook holds the peers that a node has heard of, and its lineage.Record.Members.
-type addressBook struct {
-	Peers   []p2p.Peer `json:"peers"`
-	Members []p2p.Peer `json:"members"`
-}
-
-var peersTask = host.Task[string, addressBook]{Name: "recovery-peers", Run: func(_ context.Context, local *host.Local, name string) (addressBook, error) {
-	genesisHash, hashErr := local.GetGenesisHash()
-	disk, diskErr := local.InspectDisk(name)
-	epochs, lineageErr := local.OpenLineage(name)
-	if err := errors.Join(hashErr, diskErr, lineageErr); err != nil {
-		return addressBook{}, err
-	}
-	peers, _ := disk.ReadPeers(genesisHash) // A wiped node has none.
-	return addressBook{peers, epochs.GetRecord().Members}, nil
-}}
 
 // addUnmanagedNodes probes those of nodes that g lacks, and adds them. It adds one that does not answer
 // only if areMembers is set: an address book also lists nodes that left long ago.
@@ -70,17 +53,17 @@ func (r *recoverer) addKnownPeers(ctx context.Context, guard *quorumGuard) {
 	running := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !slices.Contains(r.runningNames, node.Name) })
 	wiped := slices.DeleteFunc(slices.Clone(r.nodes), func(node Node) bool { return !node.isEmpty() })
 	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listLongestChains(r.nodes), listLongestChains(running), listLongestChains(wiped)))))
-	books := make([]addressBook, len(names))
+	books := make([]observe.AddressBook, len(names))
 	// The survey reports a disk that cannot be read.
 	_ = runForEach(names, func(index int, name string) (err error) {
-		books[index], err = peersTask.Call(ctx, r.disks.hosts[name], name)
+		books[index], err = observe.AddressBookTask.Call(ctx, r.disks.hosts[name], name)
 		return err
 	})
 	var members, others []inventory.Node
 	for index, book := range books {
 		isWiped := slices.ContainsFunc(wiped, func(node Node) bool { return node.Name == names[index] })
 		for peerIndex, peer := range slices.Concat(book.Members, book.Peers) {
-			node := inventory.Node{Name: peer.Name, Site: peer.Site, APIURL: peer.APIURL, PeerAddress: peer.Address, State: inventory.Active, Unmanaged: true}
+			node := observe.NewUnmanagedNode(peer)
 			// The Plan has the rosters of the other disks. A node that the launcher named and no longer lists has left.
 			if isWiped && peerIndex < len(book.Members) && !inventory.IsLauncherName(peer.Name) {
 				members = append(members, node)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // testAgent is an agent on loopback.
@@ -107,12 +105,25 @@ func TestRestoreAccountsForASilentHostThatMissedTheDeletion(t *testing.T) {
 	n.runCommand("backup %s", location)
 	agents[1].stop()
 	n.runCommand("down --delete --force")
-	var violation error
-	if n.startCommand("restore %s --hosts %s --nodes 2", location, hostsPath).waitForExit() == 0 && len(listProcesses(t, agents[1].directory)) > 0 {
-		violation = errors.New("restore has succeeded while a listed host runs a validator of the deleted network")
-	}
-	knownissue.ExpectFailure(t, "restore-beside-silent-host", violation)
-	n.runCommand("down --delete --force")
+	n.startCommand("restore %s --hosts %s --nodes 2", location, hostsPath).expectExit(1, agents[1].address+" cannot be checked")
+	require.False(t, n.exists())
+
+	require.NoError(t, host.NewLocal(host.Options{RootDirectory: agents[1].directory}).Uninstall(n.ctx))
+	require.NoError(t, os.WriteFile(hostsPath, []byte(agents[0].address), 0o600))
+	n.runCommand("restore %s --hosts %s --nodes 2", location, hostsPath)
+}
+
+func TestRecoveryFromBeforeARestoreStopsNoNode(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, _ := n.startAgents("east")
+	n.runCommand("up --hosts %s --nodes 1 --accounts 100 %s", hostsPath, shortSchedule)
+	n.runCommand("backup %s", location)
+	outdated := n.attachDirectory(filepath.Join(n.directory, "operator.json"))
+	n.runCommand("down --delete")
+	n.runCommand("restore %s --hosts %s --nodes 1", location, hostsPath)
+	outdated.startCommand("recover --yes --force").expectExit(1, "restored since")
+	n.runCommand("transfer --from 1 --to 2 --amount 1")
 }
 
 func TestGeneratedChainContinuesOnHosts(t *testing.T) {

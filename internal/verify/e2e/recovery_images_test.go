@@ -45,7 +45,7 @@ func TestRecoverKeepsTheBranchThatTheOperatorNames(t *testing.T) {
 	n.runCommand("recover --yes --force")
 	rival := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 3, 10, 0))[0]
 	require.Equal(t, client.StatusAccepted, rival.Status)
-	// With fewer votes than n2 has heard in the first epoch, n0 and n1 would be disputed, and --keep would need --destroyed.
+	// n0 and n1 now have more votes than n2 has heard from them in the first epoch, but not those votes.
 	for nonce := uint64(1); n.getStatus("n0").AcceptedHeight < 3*keptHeight; nonce++ {
 		n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 3, 10, nonce))
 	}
@@ -56,7 +56,8 @@ func TestRecoverKeepsTheBranchThatTheOperatorNames(t *testing.T) {
 	require.NoError(t, err)
 	n.startCommand("recover --yes --force").expectExit(1, "different chains", keptID.String(), "--keep BLOCK_ID")
 	n.startCommand("recover --yes --keep %.16s", keptID).expectExit(2)
-	require.Equal(t, recoveryReport{StartsEpoch: true, Survivors: []string{"n2"}}, decodeOutput[recoveryReport](n.runCommand("recover --yes --keep %s", keptID)))
+	destroyedFlag := n.expectRefusalForUnreadKeys("--keep", keptID.String())
+	require.Equal(t, recoveryReport{StartsEpoch: true, Survivors: []string{"n2"}}, decodeOutput[recoveryReport](n.runCommand("recover --yes --keep %s %s", keptID, destroyedFlag)))
 	require.Equal(t, kept.Height, n.waitForResult("n2", kept.ID).Height)
 	n.waitForHealth("n0 n1", client.HealthDiverged)
 	n.runCommand("restart n0 n1 --resync --force")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,8 @@ import (
 )
 
 // expectRefusalForUnreadKeys runs a recovery, and returns the flag with which its refusal gives up those keys.
-func (n *testNetwork) expectRefusalForUnreadKeys() (flag string) {
-	refusal := n.startCommand("recover --yes").expectExit(1, "only on disks that were not read")
+func (n *testNetwork) expectRefusalForUnreadKeys(arguments ...string) (flag string) {
+	refusal := n.startCommand("recover --yes %s", strings.Join(arguments, " ")).expectExit(1, "only on disks that were not read")
 	return regexp.MustCompile(`--destroyed [0-9a-f,]+`).FindString(refusal.stderr.String())
 }
 

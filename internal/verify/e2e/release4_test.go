@@ -217,10 +217,34 @@ func TestResumeKeepsTheTraceWithAddedReceiverKeys(t *testing.T) {
 	require.NoError(t, os.WriteFile(barePath, fmt.Appendf(nil, "time_ms,from,to,amount\n0,1,%d,1\n1000,1,%[1]d,2\n", index), 0o600))
 	require.NoError(t, os.WriteFile(keyedPath, fmt.Appendf(nil, "time_ms,from,to,amount,to_key\n0,1,%d,1,%s\n1000,1,%[1]d,2,%[2]s\n", index, key), 0o600))
 	n.runCommand("replay %s --manifest %s --duration 500ms", barePath, manifestPath)
+	earlierManifest, err := os.ReadFile(manifestPath)
+	require.NoError(t, err)
 	n.runCommand("replay %s --resume %s --duration 2s", keyedPath, manifestPath)
+	require.NoError(t, os.WriteFile(manifestPath+".earlier", earlierManifest, 0o600))
+	n.runCommand("replay --resume %s.earlier --duration 2s --results %s", manifestPath, n.getResultsPath())
+	n.runCommand("reconcile --results %s", n.getResultsPath())
 	n.runCommand("replay --resume %s --results %s", manifestPath, n.getResultsPath())
 	n.runCommand("reconcile --results %s", n.getResultsPath())
 	n.startCommand("replay %s --resume %s", barePath, manifestPath).expectExit(1, "SHA-256")
+	require.EqualValues(t, 3, n.getBalance(index))
+}
+
+func TestRenumberedResumeFindsARowThatWasPaidWithItsNonceAndKey(t *testing.T) {
+	const index = 10
+	t.Parallel()
+	n, directory, location := newNetwork(t), t.TempDir(), t.TempDir()
+	n.runCommand("up --nodes 1 --accounts %d %s", index, shortSchedule)
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	barePath, keyedPath, manifestPath := filepath.Join(directory, "bare.csv"), filepath.Join(directory, "keyed.csv"), filepath.Join(directory, "trace.manifest")
+	require.NoError(t, os.WriteFile(barePath, fmt.Appendf(nil, "from,to,amount,nonce\n1,%d,3,7\n", index), 0o600))
+	require.NoError(t, os.WriteFile(keyedPath, fmt.Appendf(nil, "from,to,amount,nonce,to_key\n1,%d,3,7,%s\n", index, key), 0o600))
+	n.runCommand("backup %s", location)
+	n.runCommand("replay %s --manifest %s", barePath, manifestPath)
+	n.runCommand("down --delete")
+	n.runCommand("restore %s --nodes 1", location)
+	n.runCommand("replay %s --keep-nonces", keyedPath)
+	n.startCommand("replay --resume %s", manifestPath).expectExit(1, "executed with its own nonce")
 	require.EqualValues(t, 3, n.getBalance(index))
 }
 
