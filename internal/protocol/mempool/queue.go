@@ -1,6 +1,9 @@
 // Package mempool holds undecided transfers in the one order that every holder uses: first those that
-// can still be answered in time, shared fairly between accounts, then the overdue ones, from
-// both ends: one that has only just turned overdue does not wait for a whole backlog, and none starves.
+// can still be answered in time, then the overdue ones.
+//
+// Accounts take turns at the former, so a flood delays no other account. But while some have missed a block, every second
+// one is the oldest. Otherwise the backlog of a stall would keep a busy account's transfers until they are overdue.
+// The latter are taken from both ends: one that has only just turned overdue does not wait for a whole backlog, and none starves.
 //
 // A Queue is not safe for concurrent use, and does not depend on map order.
 package mempool
@@ -24,6 +27,8 @@ const (
 	// OverdueAge is the age from which a transfer can no longer be answered within the promised 2 s.
 	OverdueAge = 1500 * time.Millisecond
 
+	// delayedAge is the age from which a transfer has missed a block.
+	delayedAge = OverdueAge / 4
 	// An account may hold accountFactor times the free room. One account alone can thus fill four
 	// fifths of a Queue, and never all of it.
 	accountFactor = 4
@@ -107,10 +112,13 @@ type Queue struct {
 	accounts map[uint32]accountShare
 	// order is the order of arrival. It and the heaps keep removed entries for a while.
 	order []*Entry
-	// Each overdue entry is in both oldest and newest, and stays in one after it is taken from the other.
-	recent, oldest, newest entryHeap
-	count, exemptCount     int
-	currentTurn            uint64
+	// Each recent entry is in both byTurn and byAge, and each overdue one in both oldest and newest. It stays in
+	// one after it is taken from the other.
+	byTurn, byAge, oldest, newest    entryHeap
+	count, exemptCount, waitingCount int
+	currentTurn                      uint64
+	// takesByAge alternates with each recent entry that is taken.
+	takesByAge bool
 }
 
 // NewQueue returns an empty Queue for up to capacity transfers.
@@ -190,7 +198,7 @@ func (q *Queue) Adopt(now time.Duration, transfer *chain.Transfer, bornAt time.D
 	if q.accounts == nil {
 		q.accounts = map[uint32]accountShare{}
 	}
-	if max(len(q.order), len(q.oldest), len(q.newest)) > 2*q.count {
+	if len(q.order) > 2*q.count {
 		q.compact()
 	}
 	share := q.accounts[transfer.From]
@@ -211,7 +219,7 @@ func (q *Queue) compact() {
 
 // rebuildHeaps drops the stale heap items. It leaves order as it is, over which All may be iterating.
 func (q *Queue) rebuildHeaps() {
-	q.recent, q.oldest, q.newest = nil, nil, nil
+	q.byTurn, q.byAge, q.oldest, q.newest = nil, nil, nil, nil
 	for _, entry := range q.order {
 		if entry.isWaiting {
 			q.pushEntry(entry)
@@ -221,7 +229,8 @@ func (q *Queue) rebuildHeaps() {
 
 func (q *Queue) pushEntry(entry *Entry) {
 	if entry.turn != 0 {
-		q.recent.push(heapItem{entry, entry.turn, entry.BornAt})
+		q.byTurn.push(heapItem{entry, entry.turn, entry.BornAt})
+		q.byAge.push(heapItem{entry, 0, entry.BornAt})
 		return
 	}
 	q.oldest.push(heapItem{entry, 0, entry.BornAt})
@@ -233,9 +242,10 @@ func (q *Queue) Requeue(now time.Duration, entry *Entry) {
 	if !entry.IsTaken() {
 		return
 	}
-	if max(len(q.oldest), len(q.newest)) > 2*q.count {
+	if max(len(q.byTurn), len(q.byAge), len(q.oldest), len(q.newest)) > 2*q.count {
 		q.rebuildHeaps()
 	}
+	q.waitingCount++
 	if entry.isWaiting, entry.Route.Stamp, entry.Route.PromisedHeight = true, 0, 0; entry.IsOverdue(now) {
 		entry.turn = 0
 	} else if entry.turn != 0 && entry.turn <= q.currentTurn {
@@ -260,6 +270,7 @@ func (q *Queue) Remove(key chain.NonceKey) (removedCount int) {
 // RemoveEntry removes entry, and none of its rivals.
 func (q *Queue) RemoveEntry(entry *Entry) {
 	q.byNonce.remove(entry)
+	q.endWait(entry)
 	if entry.isRemoved = true; entry.isExempt {
 		q.exemptCount--
 	}
@@ -290,21 +301,29 @@ func (q *Queue) All() iter.Seq[*Entry] {
 
 // HasWaiting reports whether a recent entry waits, and whether an overdue one does.
 func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
-	for len(q.recent) > 0 && (q.recent[0].isRemoved || q.recent[0].IsOverdue(now)) {
-		entry := q.recent.pop()
-		entry.isWaiting = false
-		q.Requeue(now, entry)
-	}
-	for _, overdue := range [...]*entryHeap{&q.oldest, &q.newest} {
-		for len(*overdue) > 0 && ((*overdue)[0].isRemoved || !(*overdue)[0].isWaiting) {
-			overdue.pop()
+	for len(q.byAge) > 0 && (!q.byAge[0].isWaiting || q.byAge[0].IsOverdue(now)) {
+		if entry := q.byAge.pop(); entry.isWaiting && entry.turn != 0 {
+			q.endWait(entry)
+			q.Requeue(now, entry)
 		}
 	}
-	return len(q.recent) > 0, len(q.oldest) > 0
+	for _, heap := range [...]*entryHeap{&q.byTurn, &q.oldest, &q.newest} {
+		for len(*heap) > 0 && (!(*heap)[0].isWaiting || (*heap)[0].majorKey != (*heap)[0].turn) {
+			heap.pop()
+		}
+	}
+	return len(q.byAge) > 0, len(q.oldest) > 0
 }
 
-// CountWaiting returns an upper bound on the number of waiting entries.
-func (q *Queue) CountWaiting() int { return len(q.recent) + min(len(q.oldest), len(q.newest)) }
+func (q *Queue) endWait(entry *Entry) {
+	if entry.isWaiting {
+		entry.isWaiting = false
+		q.waitingCount--
+	}
+}
+
+// CountWaiting returns the number of waiting entries.
+func (q *Queue) CountWaiting() int { return q.waitingCount }
 
 // Take returns up to limit waiting entries for which isUsable holds, at most overdueLimit of them
 // overdue, whose encodings fit in maxBytes. The others that it passes count as taken too.
@@ -312,23 +331,30 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsa
 	for overdueCount := 0; len(taken) < limit && maxBytes >= chain.ReferencedTransferSize; {
 		hasRecent, hasOverdue := q.HasWaiting(now)
 		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/overdueDivisor)
-		source := &q.recent
+		source := &q.byTurn
 		if takesOverdue && overdueCount%2 == 0 {
 			source = &q.oldest
 		} else if takesOverdue {
 			source = &q.newest
 		} else if !hasRecent {
 			break
+		} else if q.takesByAge && now-q.byAge[0].BornAt >= delayedAge {
+			source = &q.byAge
 		}
 		if (*source)[0].GetEncodedSize() > maxBytes {
 			break
 		}
 		entry := source.pop()
-		if entry.isWaiting, q.currentTurn = false, max(q.currentTurn, entry.turn); !isUsable(entry) {
+		if source == &q.byTurn {
+			q.currentTurn = max(q.currentTurn, entry.turn)
+		}
+		if q.endWait(entry); !isUsable(entry) {
 			continue
 		}
 		if taken, maxBytes = append(taken, entry), maxBytes-entry.GetEncodedSize(); takesOverdue {
 			overdueCount++
+		} else {
+			q.takesByAge = !q.takesByAge
 		}
 	}
 	return taken

@@ -44,6 +44,21 @@ func TestResendsOfABusyAccountDelayNoOther(t *testing.T) {
 	require.Contains(t, q.Take(0, 2, 0, math.MaxInt, isAnyEntry), other)
 }
 
+func TestDelayedTransfersOfABusyAccountAlternateWithNewOnes(t *testing.T) {
+	const now, count = time.Second, 100
+	q := NewQueue(1000)
+	for nonce := range uint64(count) {
+		addTransfer(q, now, 0, nonce, time.Duration(nonce))
+	}
+	for account := range uint32(count) {
+		addTransfer(q, now, 1+account, 0, now)
+	}
+	delayed := slices.DeleteFunc(q.Take(now, count, 0, math.MaxInt, isAnyEntry), func(entry *Entry) bool { return entry.From != 0 })
+	require.InDelta(t, count/2, len(delayed), 1)
+	require.True(t, slices.IsSortedFunc(delayed, func(a, b *Entry) int { return int(a.BornAt - b.BornAt) }))
+	require.Equal(t, count, q.CountWaiting())
+}
+
 func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 	const now = time.Minute
 	q := NewQueue(1000)
@@ -98,6 +113,7 @@ func TestQueueAgreesWithAModel(t *testing.T) {
 			"": func(t *rapid.T) {
 				require.Equal(t, len(isWaiting), q.Len())
 				require.Len(t, slices.Collect(q.All()), q.Len())
+				require.Len(t, slices.DeleteFunc(slices.Collect(maps.Values(isWaiting)), func(waits bool) bool { return !waits }), q.CountWaiting())
 			},
 		})
 		take(capacity)
