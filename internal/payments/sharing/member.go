@@ -55,9 +55,9 @@ func (p Publisher) FindInvalid(transfers []chain.Transfer) []int {
 	if slot := &p.Member.slot; slot.Table != nil {
 		tags, first := make([]tag, 0, len(transfers)), 0
 		for _, index := range invalidIndexes {
-			tags, first = slot.Table.appendTags(tags, slot.Authority, transfers[first:index]), index+1
+			tags, first = slot.Table.appendTags(tags, slot.Authority, transfers[first:index], 1), index+1
 		}
-		slot.Table.addTags(slot.Table.appendTags(tags, slot.Authority, transfers[first:]))
+		slot.Table.addTags(slot.Table.appendTags(tags, slot.Authority, transfers[first:], 1))
 	}
 	return invalidIndexes
 }

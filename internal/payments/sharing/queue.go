@@ -11,7 +11,7 @@ import (
 
 const (
 	// A block is divided into equal chunks of at most maxChunkTransfers. Smaller batches cost more for each signature.
-	maxChunkTransfers = 2048
+	maxChunkTransfers = 4096
 	// PollInterval is how long a driver sleeps while other members verify all chunks that it lacks.
 	PollInterval = 2 * time.Millisecond
 	// A longer gap between two polls means that the whole core was busy or stopped, so the rest does not count as waiting.
@@ -49,15 +49,16 @@ type task struct {
 
 type chunk struct {
 	// id is equal for all members, and not 0.
-	id        uint64
-	transfers []chain.Transfer
+	id         uint64
+	firstIndex int
+	transfers  []chain.Transfer
 }
 
-// chunkCheck is the part of a chunk that the member verifies itself. Its slices are reused.
+// chunkCheck is the part of a chunk that the member verifies itself.
 type chunkCheck struct {
 	job  verdict.Job
 	task *task
-	// tags has an element for each of job.Transfers.
+	// tags cover exactly job.Transfers.
 	tags      []tag
 	startedAt time.Duration
 }
@@ -99,7 +100,8 @@ func newTask(job *verdict.Job, now time.Duration) *task {
 	chunkCount := max(1, (total+maxChunkTransfers-1)/maxChunkTransfers)
 	for index := range chunkCount {
 		id := (binary.LittleEndian.Uint64(job.Block.ID[:])+uint64(index))<<1 | 1
-		t.chunks = append(t.chunks, chunk{id, job.Transfers[index*total/chunkCount : (index+1)*total/chunkCount]})
+		first, end := index*total/chunkCount, (index+1)*total/chunkCount
+		t.chunks = append(t.chunks, chunk{id, first, job.Transfers[first:end]})
 	}
 	return t
 }
@@ -116,26 +118,34 @@ func (q *Queue) startChunk(t *task, now time.Duration) bool {
 		}
 		index, t.job.TimeoutCount = 0, t.job.TimeoutCount+1
 	}
-	started, c := t.chunks[index], &q.current
+	started := t.chunks[index]
 	t.chunks, t.waitTime = slices.Delete(t.chunks, index, index+1), 0
-	missing, tags := c.job.Transfers[:0], c.tags[:0]
+	missing, tags := started.transfers, []tag(nil)
 	if slot := &q.Member.slot; q.canShare(t.job) {
 		// Two members may claim one chunk at the same instant. Both then verify it.
 		slot.Table.claims[slot.Index].Store(started.id)
-		// The tags have a loop of their own, so that the cache misses of their buckets overlap.
-		chunkTags := slot.Table.appendTags(tags, slot.Authority, started.transfers)
-		tags = chunkTags[:0]
-		for position, expected := range chunkTags {
-			if !slot.Table.hasTag(expected) {
-				missing, tags = append(missing, started.transfers[position]), append(tags, expected)
-			}
-		}
-	} else {
-		missing = append(missing, started.transfers...)
+		missing, tags = slot.selectMissing(t.job.Block.ID, started)
 	}
 	t.job.SharedCount += len(started.transfers) - len(missing)
-	*c = chunkCheck{job: verdict.Job{Block: t.job.Block, Transfers: missing}, task: t, tags: tags, startedAt: now}
+	q.current = chunkCheck{job: verdict.Job{Block: t.job.Block, Transfers: missing}, task: t, tags: tags, startedAt: now}
 	return true
+}
+
+// selectMissing returns the transfers of c that the member must verify, and the tags to write if those are valid.
+func (s *Slot) selectMissing(blockID chain.Hash, c chunk) (missing []chain.Transfer, tags []tag) {
+	chunkTag := s.Table.computeChunkTag(s.Authority, blockID, c)
+	if s.Table.hasTag(chunkTag) {
+		return nil, nil
+	} else if !s.Table.hasManyTags(s.Authority, c.transfers) {
+		return c.transfers, []tag{chunkTag}
+	}
+	// The tags have a loop of their own, so that the cache misses of their buckets overlap.
+	for index, expected := range s.Table.appendTags(make([]tag, 0, len(c.transfers)), s.Authority, c.transfers, 1) {
+		if !s.Table.hasTag(expected) {
+			missing, tags = append(missing, c.transfers[index]), append(tags, expected)
+		}
+	}
+	return missing, tags
 }
 
 // findClaim returns the slot of a member that is verifying the chunk and has not been late, or -1.
@@ -155,6 +165,7 @@ func (q *Queue) Finish(job *verdict.Job, now time.Duration) *verdict.Job {
 	if job != &c.job {
 		return job
 	}
+	defer func() { *c = chunkCheck{} }()
 	q.Member.mutex.RLock()
 	defer q.Member.mutex.RUnlock()
 	if slot := &q.Member.slot; slot.Table != nil {

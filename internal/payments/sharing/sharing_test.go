@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -146,9 +145,15 @@ func TestTagCoversEveryInput(t *testing.T) {
 		changed, table := original, new(Table)
 		change(&changed)
 		writer, reader := joinTable(table, 0, original.Authority), joinTable(table, 1, changed.Authority)
-		writer.verifyBlock(&chain.Block{Header: chain.Header{Height: 1}, Transfers: []chain.Transfer{original.Transfer}})
-		result := reader.verifyBlock(&chain.Block{Header: chain.Header{Height: 1}, Transfers: []chain.Transfer{changed.Transfer}})
-		require.Equal(t, name == "nothing", result.SharedCount == 1, "changed: %s", name)
+		header := chain.Header{Height: 1, Rules: chain.Rules2, Format: chain.CurrentFormat}
+		writer.verifyBlock(chain.NewBlock(header, nil, []chain.Transfer{original.Transfer}))
+		block := chain.NewBlock(header, nil, []chain.Transfer{changed.Transfer})
+		require.Equal(t, name == "nothing", reader.verifyBlock(block).SharedCount == 1, "in a block, changed: %s", name)
+
+		Publisher{forgeryChecker{}, writer.Member}.FindInvalid([]chain.Transfer{original.Transfer})
+		header.Height++
+		block = chain.NewBlock(header, nil, block.Transfers)
+		require.Equal(t, name == "nothing", reader.verifyBlock(block).SharedCount == 1, "in a transfer, changed: %s", name)
 	}
 }
 
@@ -161,8 +166,9 @@ func TestTornTagMatchesNothing(t *testing.T) {
 
 func TestNoMemberRestatesAnothersResult(t *testing.T) {
 	workers, block := newGroup(), newBlock(1, 10)
-	workers[0].verifyBlock(block)
-	require.Equal(t, 10, workers[1].verifyBlock(block).SharedCount)
+	Publisher{forgeryChecker{}, workers[0].Member}.FindInvalid(block.Transfers[:7])
+	require.Equal(t, 7, workers[1].verifyBlock(block).SharedCount)
+	require.Equal(t, 10, workers[2].verifyBlock(block).SharedCount)
 	var writeCount uint64
 	for index := range bucketCount {
 		writeCount += workers[0].Member.slot.Table.buckets[index].writeCount.Load()
@@ -243,10 +249,7 @@ func BenchmarkGroup(b *testing.B) {
 	const transferCount = 4000
 	workers, block := newGroup(), newBlock(1, transferCount)
 	for b.Loop() {
-		block.Transfers = slices.Clone(block.Transfers)
-		for index := range block.Transfers {
-			block.Transfers[index].Nonce++
-		}
+		block.ID = chain.ComputeHash(block.ID[:])
 		for _, w := range workers {
 			w.verifyBlock(block)
 		}

@@ -1,13 +1,15 @@
 // Package sharing lets a group of validators on one machine verify each signature once.
 //
-// A member that has verified a signature itself writes a tag to the group's Table, and the others skip a signature
-// whose tag they find there:
+// A member that has itself verified a transfer, or all of a chunk of a block, writes a tag to the group's Table. The
+// others skip the signatures whose tag they find there:
 //
 //	salt  = the first 16 bytes of SHA-256(buildKey(32) genesisHash(32) nonce(8))
 //	entry = reference(8) from(4) to(4) amount(8) nonce(8) signature(64) hasSenderKey(1) [senderKey(32)] [publicKey(32)]
-//	tag   = SHA-256(salt entry), which selects a bucket, and of which that stores 16 further bytes
+//	chunk = blockID(32) firstIndex(4) count(4)
+//	tag   = SHA-256(salt entry) or SHA-256(salt chunk), which selects a bucket, and of which that stores 16 further bytes
 //
-// Without a sender key, the genesis hash fixes the key. Each join draws a new secret nonce, which voids all tags.
+// A block's ID fixes its entries. Without a sender key, the genesis hash fixes the key. Each join draws a new secret
+// nonce, which voids all tags.
 //
 // Invariant: one check serves only the validators of one build that held the slots of one Table at one instant. They
 // have the same machine and release, so a wrong check misleads nobody who could not have computed it.
@@ -17,6 +19,7 @@ package sharing
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -55,7 +58,7 @@ type bucket struct {
 // CastTable returns the Table in memory, which has TableBytes and is aligned to a page.
 func CastTable(memory []byte) *Table { return (*Table)(unsafe.Pointer(&memory[:TableBytes][0])) }
 
-// tag states that one transfer's signature is valid.
+// tag states that the signatures of a transfer or a chunk are valid.
 type tag struct{ bucketIndex, low, high uint64 }
 
 func (t *Table) hasTag(expected tag) bool {
@@ -80,20 +83,42 @@ func (t *Table) addTags(tags []tag) {
 // With saltSize bytes of salt, the tag of a transfer without keys takes two blocks of SHA-256.
 const saltSize = 16
 
-// appendTags appends the tag of each transfer under the current nonce.
-func (t *Table) appendTags(tags []tag, authority *verdict.Authority, transfers []chain.Transfer) []tag {
+// appendSalt appends the salt under the current nonce.
+func (t *Table) appendSalt(buffer []byte, authority *verdict.Authority) []byte {
+	var input [len(authority.Key) + len(authority.GenesisHash) + 8]byte
+	salt := sha256.Sum256(binary.BigEndian.AppendUint64(append(append(input[:0], authority.Key[:]...), authority.GenesisHash[:]...), t.nonce.Load()))
+	return append(buffer, salt[:saltSize]...)
+}
+
+func computeTag(input []byte) tag {
+	hash := sha256.Sum256(input)
+	return tag{binary.LittleEndian.Uint64(hash[:]) % bucketCount, binary.LittleEndian.Uint64(hash[8:]), binary.LittleEndian.Uint64(hash[16:])}
+}
+
+func (t *Table) computeChunkTag(authority *verdict.Authority, blockID chain.Hash, c chunk) tag {
+	input := append(t.appendSalt(make([]byte, 0, 64), authority), blockID[:]...)
+	return computeTag(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(input, uint32(c.firstIndex)), uint32(len(c.transfers))))
+}
+
+// appendTags appends the tag of the first of every stride transfers.
+func (t *Table) appendTags(tags []tag, authority *verdict.Authority, transfers []chain.Transfer, stride int) []tag {
 	var buffer [saltSize + verdict.SignedFieldsSize + 1 + 2*chain.PublicKeySize]byte
-	salt := sha256.Sum256(binary.BigEndian.AppendUint64(append(append(buffer[:0], authority.Key[:]...), authority.GenesisHash[:]...), t.nonce.Load()))
-	copy(buffer[:], salt[:saltSize])
-	for index := range transfers {
+	t.appendSalt(buffer[:0], authority)
+	for index := 0; index < len(transfers); index += stride {
 		transfer := &transfers[index]
 		verdict.EncodeSignedFields((*[verdict.SignedFieldsSize]byte)(buffer[saltSize:]), transfer)
 		input := append(buffer[:saltSize+verdict.SignedFieldsSize], 0)
 		if !transfer.SenderKey.IsZero() {
 			input[len(input)-1] = 1
 		}
-		hash := sha256.Sum256(transfer.PublicKey.AppendEncoded(transfer.SenderKey.AppendEncoded(input)))
-		tags = append(tags, tag{binary.LittleEndian.Uint64(hash[:]) % bucketCount, binary.LittleEndian.Uint64(hash[8:]), binary.LittleEndian.Uint64(hash[16:])})
+		tags = append(tags, computeTag(transfer.PublicKey.AppendEncoded(transfer.SenderKey.AppendEncoded(input))))
 	}
 	return tags
+}
+
+// hasManyTags estimates whether a third of transfers have tags, from which on looking each one up saves time.
+func (t *Table) hasManyTags(authority *verdict.Authority, transfers []chain.Transfer) bool {
+	const sampleCount = 8
+	sample := t.appendTags(make([]tag, 0, sampleCount), authority, transfers, len(transfers)/sampleCount+1)
+	return 3*len(slices.DeleteFunc(sample, t.hasTag)) <= 2*len(sample)
 }

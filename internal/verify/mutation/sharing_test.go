@@ -11,7 +11,7 @@ var sharingBugs = []plantedBug{
 	},
 	{
 		"trusting a claim instead of its tags", "payments/sharing/queue.go",
-		"if !slot.Table.hasTag(expected) {", "if !slot.Table.hasTag(expected) && t.job.TimeoutCount == 0 {",
+		"t.job.SharedCount += ", "if t.job.TimeoutCount > 0 { missing = nil }; t.job.SharedCount += ",
 		"payments/sharing", "TestMemberThatIsLate", "the result after a timeout",
 	},
 	{
@@ -21,7 +21,7 @@ var sharingBugs = []plantedBug{
 	},
 	{
 		"sharing a client's invalid signature", "payments/sharing/member.go",
-		"transfers[first:index]), index+1", "transfers[first:index]), index",
+		"1), index+1", "1), index",
 		"payments/sharing", "TestTransfersOfClients", "published a forgery",
 	},
 	{
@@ -45,13 +45,23 @@ var sharingBugs = []plantedBug{
 		"payments/sharing", "TestTagCoversEveryInput", "changed: signature",
 	},
 	{
+		"leaving the block out of a chunk's tag", "payments/sharing/table.go",
+		"blockID[:]...", "",
+		"verify/sim", "TestWrongSignatureChecksInGroups$", "invalid signature",
+	},
+	{
+		"leaving the position out of a chunk's tag", "payments/sharing/table.go",
+		"uint32(c.firstIndex)", "0",
+		"payments/sharing", "TestEachMemberFindsAForgery", "accepted a forgery",
+	},
+	{
 		"comparing half of a tag", "payments/sharing/table.go",
 		" && b.high[index].Load() == expected.high", "",
 		"payments/sharing", "TestTornTag", "torn tag",
 	},
 	{
 		"restating another member's tag", "payments/sharing/queue.go",
-		"if !slot.Table.hasTag(expected) {", "if slot.Table.hasTag(expected) { slot.Table.addTags([]tag{expected}) } else {",
+		"return missing, tags", "return missing, append(tags, chunkTag)",
 		"payments/sharing", "TestNoMemberRestates", "restated",
 	},
 	{

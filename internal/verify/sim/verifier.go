@@ -14,7 +14,7 @@ import (
 // A simulated signature is requestIndex(4) isForged(1) signatureMarker. The marker reveals transfers in a datagram.
 const forgedByteIndex, signatureMarker = 4, "simulated signature"
 
-// Hashing coveredPerSignature transfers for their verdicts or tags costs as much as one signature.
+// Hashing coveredPerSignature transfers for their verdicts costs as much as one signature.
 const coveredPerSignature = 32
 
 func signPayment(payment chain.Payment, requestIndex int) chain.Transfer {
@@ -117,8 +117,6 @@ func (n *node) verifySignatures() {
 	job := v.queue.Finish(v.current, n.readClock())
 	if v.current = nil; job == nil {
 		return
-	} else if v.slot.Table != nil {
-		m.chargeCost(signatureCost, len(job.Transfers)/coveredPerSignature)
 	}
 	confirm := func() {
 		n.engine.ConfirmJob(n.readClock(), job)
