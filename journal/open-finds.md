@@ -52,7 +52,7 @@ The other two cases start with three nodes, and end with two accepted transfers 
 
 ## History: [open_history.py](../scripts/faults/open_history.py)
 
-The first case is distant-batch-needs-retry. It has six nodes in three sites, with one archive node.
+The first case is [fixed](bugs/bug-distant-batch-needs-retry.md). It has six nodes in three sites, with one archive node.
 
 | Case | Trigger | Result | Control | Earlier runs |
 | --- | --- | --- | --- | --- |

@@ -64,7 +64,7 @@ func publishOnSlowDisk(t *testing.T, writeDuration time.Duration) (lagBlocks uin
 		p := &publisher{
 			queue: newWorkQueue[publication](), history: dataStore.History, publishChainView: func(statesync.ChainView) {}, published: new(publishedHead),
 			health: health, server: health.server, metrics: newMetricSet(func() client.Status { return client.Status{} }),
-			noteEvictions: func([]chain.RosterChange) {},
+			noteEvictions: func([]chain.RosterChange) {}, recordDigest: func(chain.ExecutedBlock) {},
 		}
 		block := chain.NewBlock(chain.Header{Rules: chain.Rules2, OutcomesHash: chain.ComputeHash(nil), Height: 1}, nil, nil)
 		require.NoError(t, dataStore.History.Append(chain.ExecutedBlock{Block: block}))

@@ -67,6 +67,7 @@ func newDriver(ctx context.Context, s *session) (*driver, error) {
 	d.publisher = &publisher{
 		queue: runner.queues.publications, history: n.storage.History, publishChainView: s.publishChainView,
 		published: d.published, health: n.health, server: n.server, metrics: n.metrics, noteEvictions: s.network.NoteEvictions,
+		recordDigest: s.syncClient.RecordDigest,
 	}
 	return d, nil
 }

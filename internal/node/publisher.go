@@ -43,6 +43,7 @@ type publisher struct {
 	server           *api.Server
 	metrics          *metricSet
 	noteEvictions    func([]chain.RosterChange)
+	recordDigest     func(chain.ExecutedBlock)
 	// refreshHealth replaces the health verdict at once.
 	refreshHealth func()
 }
@@ -87,6 +88,9 @@ func (p *publisher) run(ctx context.Context) error {
 			}
 			p.metrics.countExecuted(next.executed)
 			p.metrics.countRejections(next.decided)
+		}
+		for _, block := range blocks {
+			p.recordDigest(block)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.storage.History)}
+	s := &session{node: n, self: self, network: network, syncClient: statesync.NewClient(network, n.storage.History, n.lookupBudget.RunLookup)}
 	s.remoteHistory = statesync.NewRemoteHistory(s.syncClient)
 	backfillRate := cmp.Or(n.config.BackfillMiBPerSecond, nodeconfig.DefaultBackfillMiBPerSecond) * (1 << 20)
 	s.backfiller = statesync.NewBackfiller(s.syncClient, n.storage.History, backfillRate)
@@ -73,7 +73,7 @@ func (n *Node) runSession(ctx context.Context) error {
 	s.backfiller.ServeCopyRequests(s.pruner)
 	n.currentSession.Store(s)
 	s.applyControl()
-	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage)
+	statesync.ServeChain(network, n.storage, n.checkChainIsServable, s.getCoverage, n.lookupBudget.RunLookup)
 	statesync.ServeStatements(network, n.storage.History, n.checkChainIsServable, n.statementBudget.RunLookup)
 	statesync.ServeEpochs(network, n.epochs, n.lacksEpoch)
 	statesync.ServeProcessEpoch(network, s.getProcessEpoch)

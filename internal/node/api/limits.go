@@ -36,7 +36,7 @@ const (
 	// maxLookups bounds the concurrent look-ups of settled nonces, of which one request gets a part.
 	// Those that wait for peers have second limits of these sizes.
 	maxLookups           = 64
-	maxLookupsPerRequest = 16
+	maxLookupsPerRequest = 32
 
 	// maxTransferStreams is halved with a low limit on connections. A stream that has had no valid
 	// transfer to answer for minStreamIdleTime makes way for a new one.

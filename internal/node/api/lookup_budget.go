@@ -2,7 +2,7 @@ package api
 
 import "context"
 
-// LookupBudget limits a Backend's searches of its own history to a quarter of the process's time, so
+// LookupBudget limits a Backend's look-ups, for its own clients and for peers, to a quarter of the process's time, so
 // that clients which repeat old transfers do not delay consensus.
 type LookupBudget struct{ turns *checkBudget }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // cachingBackend is a distantBackend that answers at once after a look-up in the same block of eight nonces.
@@ -41,10 +39,8 @@ func TestLookupsOfABatchDownloadDifferentBlocksInParallel(t *testing.T) {
 
 func TestBatchFromManyDistantBlocksIsAnsweredWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
 		for _, w := range lookUpBatch(t, distantBackend{latency: 600 * time.Millisecond}) {
-			violation = cmp.Or(violation, w.err)
+			require.NoError(t, w.err)
 		}
-		knownissue.ExpectFailure(t, "distant-batch-needs-retry", violation)
 	})
 }

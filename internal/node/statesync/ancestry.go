@@ -100,6 +100,15 @@ func (c *Client) requireAncestor(ctx context.Context, source chain.ValidatorID, 
 	return err
 }
 
+// findKnownAncestorID is findAncestorID without any call. It returns the zero Hash if the node lacks the evidence.
+func (c *Client) findKnownAncestorID(height uint64) chain.Hash {
+	generation, accumulator := c.history.GetGeneration(), c.history.GetAccumulator()
+	if id := c.history.FindAncestorID(height); !id.IsZero() || accumulator == nil || height == 0 {
+		return id
+	}
+	return c.ids.findID(idCacheKey{generation, accumulator.GetSpan(height).First}, height)
+}
+
 // findAncestorID returns the ID of the accepted block at height. It asks holders, then other peers, for the ID list of
 // its span, or for headers if the chain has no ID for it.
 func (c *Client) findAncestorID(ctx context.Context, height uint64, holders ...chain.ValidatorID) (chain.Hash, error) {

@@ -90,7 +90,7 @@ func TestStartingNodeOffersNoBlockBeforeItsProof(t *testing.T) {
 	node, starting := network.addPeer(c, 10, 10), network.addPeer(c, 1, 0)
 	storetest.UseStore(t, storetest.NewTestOptions(vfs.NewMemory()), func(unproven *store.Store) {
 		storetest.AppendBlocks(t, unproven, c.blocks[1:])
-		ServeChain(starting, unproven, func() error { return nil }, starting.getCoverage)
+		ServeChain(starting, unproven, func() error { return nil }, starting.getCoverage, runUnlimited)
 		_, err := node.client.fetchBlocks(t.Context(), starting.ID, rangeRequest{From: 1, To: 1})
 		require.ErrorIs(t, err, errNoAccumulator)
 	})

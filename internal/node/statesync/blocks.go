@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/storage/history"
 )
@@ -147,13 +146,7 @@ func (c *Client) fetchBatch(ctx context.Context, holders []chain.ValidatorID, ro
 
 // fetchBlocks returns a prefix of the requested range that is not empty. The caller checks the IDs.
 func (c *Client) fetchBlocks(ctx context.Context, peer chain.ValidatorID, request rangeRequest) ([]chain.ExecutedBlock, error) {
-	var reply []byte
-	var err error
-	if request.IsLookup { // It would time out behind a download in slow mode, and must not begin that mode.
-		reply, err = c.callBytes(p2p.WithIdleTimeout(ctx, bulkIdleTimeout), bulkTimeout, peer, methodBlocks, request)
-	} else {
-		reply, err = c.callBulk(ctx, peer, methodBlocks, request)
-	}
+	reply, err := c.callBulk(ctx, peer, methodBlocks, request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
@@ -49,6 +51,10 @@ type Client struct {
 	hedges        hedgeLimiter
 	replyTimes    replyTimeTable
 	verified      *verifiedUses
+	// digests has the digests of accepted blocks, by block ID.
+	digests       generationalMap[chain.Hash, chain.Hash]
+	throttle      lookupThrottle
+	runLookupTurn TurnRunner
 	holderSearch  holderSearch
 	history       *history.History
 	ids           idCache
@@ -66,9 +72,11 @@ type peerFailure struct {
 }
 
 // NewClient returns a Client that calls peers through network, and checks their data against the chain of history.
-func NewClient(network Network, history *history.History) *Client {
+func NewClient(network Network, history *history.History, runLookupTurn TurnRunner) *Client {
 	return &Client{
 		network: network, history: history, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
+		digests:  generationalMap[chain.Hash, chain.Hash]{generationSize: digestsPerGeneration},
+		throttle: lookupThrottle{queue: semaphore.NewWeighted(1)}, runLookupTurn: runLookupTurn,
 		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
 		failures: map[chain.ValidatorID]peerFailure{}, holderSearch: holderSearch{slot: make(chan struct{}, 1)},
 	}

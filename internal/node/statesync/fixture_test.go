@@ -120,7 +120,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
 	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
 	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
-	peer.client = NewClient(peer, storage.History)
+	peer.client = NewClient(peer, storage.History, runUnlimited)
 	peer.pruner = NewPruner(peer.client, storage, func(_ context.Context, _ uint64, ranges []interval.Range) { n.discardRanges(ranges...) })
 	epochs, err := lineage.Open(vfs.OS{}, n.t.TempDir(), peer.Name, chain.Hash{})
 	require.NoError(n.t, err)
@@ -135,7 +135,7 @@ func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights 
 	for _, height := range snapshotHeights {
 		require.NoError(n.t, storage.SaveSnapshot(snapshot.NewManifest(height, c.blocks[height].ID, c.snapshots[height]), c.snapshots[height]))
 	}
-	ServeChain(peer, storage, func() error { return nil }, peer.getCoverage)
+	ServeChain(peer, storage, func() error { return nil }, peer.getCoverage, runUnlimited)
 	n.peers = append(n.peers, peer)
 	return peer
 }
@@ -150,7 +150,7 @@ func (p *testPeer) getArchive() chain.Archive {
 
 // newClient returns a Client of p with empty caches.
 func (p *testPeer) newClient() *Client {
-	client := NewClient(p, p.storage.History)
+	client := NewClient(p, p.storage.History, runUnlimited)
 	client.SetChainView(p.client.GetChainView())
 	return client
 }
@@ -248,4 +248,10 @@ func (n *testNetwork) recordSpans(record *chain.SpanRecord) {
 // loadState moves p to the block of c at height, as a snapshot does.
 func (p *testPeer) loadState(c *testChain, height uint64) {
 	require.NoError(p.network.t, p.storage.History.SetAccumulator(c.buildAccumulator(height)))
+}
+
+// runUnlimited is a TurnRunner without a budget.
+func runUnlimited(_ context.Context, work func()) error {
+	work()
+	return nil
 }

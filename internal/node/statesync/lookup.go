@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
@@ -63,18 +65,37 @@ func (c *Client) recordUse(peer chain.ValidatorID, duration time.Duration) {
 }
 
 // FindNonceUse asks peers who used key: one at a time and archive nodes first, so that the
-// common case involves one peer. The report has no Use unless a peer's block confirms it. With such a
+// common case involves one peer. The report has no Use unless its block or that block's digest confirms it. With such a
 // report, nil means that each of unsearched, the heights that the caller lacks, was searched or is discarded.
-func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
+func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (NonceReport, error) {
+	for {
+		if report, isCached := c.findCachedReport(key); isCached {
+			return report, nil
+		} else if err := c.throttle.waitForTurn(ctx); err != nil {
+			return NonceReport{}, err
+		}
+		if report, err := c.askPeersForUse(ctx, unsearched, key); !errors.Is(err, p2p.ErrBusy) || !clock.Sleep(ctx, busyRetryInterval) {
+			return report, err
+		}
+	}
+}
+
+func (c *Client) findCachedReport(key chain.NonceKey) (report NonceReport, isCached bool) {
+	use, isCached := c.verified.findUse(c.history.GetGeneration(), key)
+	return NonceReport{Use: &use}, isCached
+}
+
+// askPeersForUse is one attempt of FindNonceUse. It returns p2p.ErrBusy if a peer that was over its budget may have the use.
+func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
 		peer   chain.ValidatorID
 		report NonceReport
 		err    error
 	}
-	if use, isCached := c.verified.findUse(c.history.GetGeneration(), key); isCached {
-		return NonceReport{Use: &use}, nil
+	if report, isCached := c.findCachedReport(key); isCached { // Another look-up may have fetched it during the wait.
+		return report, nil
 	}
-	var unverifiedErr error
+	var unverifiedErr, busyErr error
 	peers, staggerTime := c.getLookupPeers(), c.getLookupStagger()
 	results := make(chan result, len(peers))
 	openCalls := 0
@@ -87,7 +108,7 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 	askPeer := func(peer chain.ValidatorID) {
 		startedAt := time.Now()
 		report, err := c.fetchNonceReport(ctx, peer, key)
-		if err != nil && (ctx.Err() == nil || time.Since(startedAt) > staggerTime) {
+		if err != nil && !errors.Is(err, p2p.ErrBusy) && (ctx.Err() == nil || time.Since(startedAt) > staggerTime) {
 			c.recordFailure(peer)
 		} else if err == nil && report.Use != nil {
 			c.recordUse(peer, time.Since(startedAt))
@@ -105,6 +126,8 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 		case <-stagger:
 		case reply := <-results:
 			switch openCalls--; {
+			case errors.Is(reply.err, p2p.ErrBusy):
+				busyErr = reply.err
 			case errors.Is(reply.err, errUnverifiedReport):
 				unverifiedErr = reply.err
 			case reply.err != nil:
@@ -115,19 +138,22 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 			}
 		}
 	}
-	if merged = c.askHoldersForUse(ctx, unsearched, key, merged); merged.Use != nil {
-		return merged, nil
+	if busyErr != nil {
+		return merged, busyErr
+	}
+	if merged, err = c.askHoldersForUse(ctx, unsearched, key, merged); merged.Use != nil || errors.Is(err, p2p.ErrBusy) {
+		return merged, err
 	}
 	return merged, cmp.Or(unverifiedErr, c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)))
 }
 
 // askHoldersForUse extends merged by the reports of holders of the heights of unsearched that it lacks, highest first.
-func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) NonceReport {
+func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) (NonceReport, error) {
 	startedAt := time.Now()
 	for notBefore := startedAt.Add(-lookupSampleLifetime); ; {
 		remaining := interval.Subtract(unsearched, interval.Merge(merged.Searched, c.GetChainView().Archives.ListDiscarded()))
 		if len(remaining) == 0 {
-			return merged
+			return merged, nil
 		}
 		height := remaining[len(remaining)-1].Last
 		peers := c.findHolders(ctx, height, notBefore).excludeUnchecked()
@@ -138,15 +164,15 @@ func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Ran
 		report, err := askInTurn(ctx, c, holders, 0, func(peer chain.ValidatorID) (NonceReport, error) { return c.fetchNonceReport(ctx, peer, key) })
 		switch {
 		case err != nil:
-			return merged
+			return merged, err
 		case report.Use != nil:
-			return report
+			return report, nil
 		case interval.Contains(report.Searched, height):
 			merged.Searched = interval.Merge(merged.Searched, report.Searched)
 		case notBefore.Before(startedAt): // The holder has pruned height since its summary.
 			notBefore = startedAt
 		default:
-			return merged
+			return merged, nil
 		}
 	}
 }

@@ -42,7 +42,7 @@ func TestLookupsOfManyNodesAreAllAnswered(t *testing.T) {
 				var group sync.WaitGroup
 				defer group.Wait()
 				for range 3 * maxPacedRequests {
-					startLookup(t, &group, NewClient(link, node.storage.History))
+					startLookup(t, &group, NewClient(link, node.storage.History, runUnlimited))
 				}
 				synctest.Wait()
 				_, err := node.client.fetchBlocks(t.Context(), archive.ID, rangeRequest{From: 14, To: 1})

@@ -5,9 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 const (
@@ -15,20 +21,21 @@ const (
 	maxVerifiedUses = 1 << 15
 	// maxRequestedUses bounds verifiedUses.requestedUses at 16 full batches, about 2.5 MB. A full map is emptied.
 	maxRequestedUses = 1 << 14
-	// maxVerifications is half of the calls that a peer serves at once. Further downloads from that peer wait.
-	maxVerifications = 8
+	// maxVerifications is half of the calls that a peer serves at once. Further downloads from that peer wait. A block
+	// of under chunksPerVerification chunks counts only in part, since it ends its call at once.
+	maxVerifications, chunksPerVerification = 8, 32
 	// maxVerifyingPeers bounds verifiedUses.slots. A full map is emptied.
 	maxVerifyingPeers = 4096
 )
 
 var errUnverifiedReport = errors.New("a peer's look-up reply could not be verified")
 
-// verifiedUses caches the uses in the blocks that look-ups have downloaded, since a resent batch has
+// verifiedUses caches the uses in the blocks and chunks that look-ups have downloaded, since a resent batch has
 // many transfers of each block.
 type verifiedUses struct {
 	mutex sync.Mutex
-	// slots has a channel of capacity maxVerifications for each peer, so that a slow peer does not delay the others.
-	slots map[chain.ValidatorID]chan struct{}
+	// slots has a semaphore for the downloads from each peer, so that a slow peer does not delay the others.
+	slots map[chain.ValidatorID]*semaphore.Weighted
 	// generation is the History.GetGeneration under which the uses were proven.
 	generation uint32
 	uses       map[chain.NonceKey]chain.NonceUse
@@ -46,19 +53,19 @@ type blockSource struct {
 
 func newVerifiedUses() *verifiedUses {
 	return &verifiedUses{
-		slots: map[chain.ValidatorID]chan struct{}{}, downloads: map[blockSource]chan struct{}{},
+		slots: map[chain.ValidatorID]*semaphore.Weighted{}, downloads: map[blockSource]chan struct{}{},
 		uses: map[chain.NonceKey]chain.NonceUse{}, requestedUses: map[chain.NonceKey]chain.NonceUse{},
 	}
 }
 
-func (v *verifiedUses) getSlots(peer chain.ValidatorID) chan struct{} {
+func (v *verifiedUses) getSlots(peer chain.ValidatorID) *semaphore.Weighted {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.slots[peer] == nil {
 		if len(v.slots) >= maxVerifyingPeers {
 			clear(v.slots)
 		}
-		v.slots[peer] = make(chan struct{}, maxVerifications)
+		v.slots[peer] = semaphore.NewWeighted(maxVerifications * chunksPerVerification)
 	}
 	return v.slots[peer]
 }
@@ -109,17 +116,25 @@ func (v *verifiedUses) addRequestedUse(use chain.NonceUse) {
 	v.requestedUses[use.Payment.NonceKey()] = use
 }
 
-// addBlock caches the uses in block if expected is one of them, and reports whether it is.
+// addBlock is addUses for the uses in block.
 func (v *verifiedUses) addBlock(generation uint32, block chain.ExecutedBlock, expected chain.NonceUse) (isFound bool) {
+	uses := make([]chain.NonceUse, 0, len(block.Transfers))
 	for index := range block.Transfers {
-		isFound = isFound || block.GetNonceUse(index) == expected && expected.Outcome.UsesNonce()
+		if block.Outcomes[index].UsesNonce() {
+			uses = append(uses, block.GetNonceUse(index))
+		}
 	}
-	if !isFound {
+	return v.addUses(generation, uses, expected)
+}
+
+// addUses caches uses if expected is one of them, and reports whether it is.
+func (v *verifiedUses) addUses(generation uint32, uses []chain.NonceUse, expected chain.NonceUse) (isFound bool) {
+	if !slices.Contains(uses, expected) {
 		return false
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.generation != generation || len(v.uses)+len(block.Transfers) > maxVerifiedUses {
+	if v.generation != generation || len(v.uses)+len(uses) > maxVerifiedUses {
 		clear(v.uses)
 	}
 	if v.generation != generation {
@@ -127,10 +142,8 @@ func (v *verifiedUses) addBlock(generation uint32, block chain.ExecutedBlock, ex
 	}
 	v.generation = generation
 	v.addRequestedUse(expected)
-	for index := range block.Transfers {
-		if use := block.GetNonceUse(index); use.Outcome.UsesNonce() {
-			v.uses[use.Payment.NonceKey()] = use
-		}
+	for _, use := range uses {
+		v.uses[use.Payment.NonceKey()] = use
 	}
 	return true
 }
@@ -140,16 +153,21 @@ func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key
 
 // fetchNonceReport returns peer's report on key. It returns errUnverifiedReport unless the report is about
 // key, and its Use is in a proven ancestor of this node's head.
-func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
+func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (report NonceReport, err error) {
+	defer func(startedAt time.Time) {
+		if errors.Is(err, p2p.ErrBusy) {
+			c.throttle.recordBusyPeer(startedAt)
+		}
+	}(time.Now())
 	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
 	reply, err := callJSON[struct {
 		NonceReport
 		EncodedUse json.RawMessage `json:"use"`
-	}](ctx, c, peer, methodNonce, nonceRequest{key, c.getOwnHead()})
+	}](ctx, c, peer, methodNonce, nonceRequest{key, c.getOwnHead(), true})
 	if err != nil {
 		return NonceReport{}, err
 	}
-	report := reply.NonceReport
+	report = reply.NonceReport
 	switch err := json.Unmarshal(reply.EncodedUse, &report.Use); {
 	case err != nil:
 		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errUnverifiedReport, report.Name, err)
@@ -158,10 +176,30 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, k
 	case report.Use == nil:
 		return report, c.requireSameChain(report.Name, report.ChainRelation)
 	}
-	if err := c.verifyUse(ctx, peer, report); err != nil {
+	isProven, err := c.verifyProof(ctx, report)
+	if err == nil && !isProven {
+		err = c.verifyUse(ctx, peer, report)
+	}
+	if report.Proof = nil; err != nil {
 		return report, fmt.Errorf("%w: %w", errUnverifiedReport, err)
 	}
 	return report, nil
+}
+
+// verifyProof reports whether report.Proof proves report.Use, by this node's digest of the block at that height.
+func (c *Client) verifyProof(ctx context.Context, report NonceReport) (isProven bool, err error) {
+	if report.Proof == nil {
+		return false, nil
+	}
+	generation, height := c.history.GetGeneration(), report.Use.Height
+	digest, hasDigest := c.digests.findValue(c.findKnownAncestorID(height))
+	if !hasDigest {
+		return false, nil
+	}
+	err = c.runLookupTurn(ctx, func() {
+		isProven = c.verified.addUses(generation, report.Proof.listProvenUses(height, digest), *report.Use)
+	})
+	return isProven, err
 }
 
 // verifyUse finds report.Use in peer's block. Decoding the block checks its transfers and its outcomes
@@ -177,17 +215,18 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 		unlock()
 		return nil
 	}
-	slots := c.verified.getSlots(peer)
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
+	slots, weight := c.verified.getSlots(peer), int64(chunksPerVerification)
+	if report.Proof != nil {
+		weight = min(weight, int64(report.Proof.countChunks()))
+	}
+	if err := slots.Acquire(ctx, weight); err != nil {
 		unlock()
-		return ctx.Err()
+		return err
 	}
 	downloadContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
 	result := make(chan error, 1)
 	go func() {
-		defer func() { cancel(); <-slots; unlock() }()
+		defer func() { cancel(); slots.Release(weight); unlock() }()
 		result <- c.downloadUse(downloadContext, peer, report)
 	}()
 	select {
@@ -206,18 +245,33 @@ func (c *Client) verifyUse(ctx context.Context, peer chain.ValidatorID, report N
 func (c *Client) downloadUse(ctx context.Context, peer chain.ValidatorID, report NonceReport) error {
 	use := *report.Use
 	generation := c.history.GetGeneration()
-	// A peer that ignores IsLookup may refuse the request, and askAny then repeats it.
-	blocks, err := askAny(ctx, c, []chain.ValidatorID{peer}, 0, func(peer chain.ValidatorID) ([]chain.ExecutedBlock, error) {
-		return c.fetchBlocks(ctx, peer, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})
-	})
+	// It would time out behind a download in slow mode, and must not begin that mode.
+	reply, err := c.callBytes(p2p.WithIdleTimeout(ctx, bulkIdleTimeout), bulkTimeout, peer, methodBlocks, rangeRequest{From: use.Height, To: use.Height, IsLookup: true})
 	if err != nil {
 		return fmt.Errorf("fetch block %d from %s: %w", use.Height, report.Name, err)
 	}
-	if err := c.requireAncestor(ctx, peer, blocks[0].Height, blocks[0].ID); err != nil {
+	c.throttle.recordDownload(len(reply))
+	id, err := c.findAncestorID(ctx, use.Height, peer)
+	if err != nil {
 		return err
 	}
-	if !c.verified.addBlock(generation, blocks[0], use) {
-		return fmt.Errorf("block %d lacks the transfer and outcome that %s reports", use.Height, report.Name)
+	turnErr := c.runLookupTurn(ctx, func() {
+		var blocks []chain.ExecutedBlock
+		switch blocks, err = history.DecodeBlocks(reply); {
+		case err != nil:
+			err = fmt.Errorf("decode block %d from %s: %w", use.Height, report.Name, err)
+		case len(blocks) != 1:
+			err = fmt.Errorf("%s sent %d blocks for height %d, expected 1", report.Name, len(blocks), use.Height)
+		case blocks[0].ID != id:
+			err = fmt.Errorf("peer %s is on another chain: it has block %s at height %d, expected %s", peer, blocks[0].ID, use.Height, id)
+		case !c.verified.addBlock(generation, blocks[0], use):
+			err = fmt.Errorf("block %d lacks the transfer and outcome that %s reports", use.Height, report.Name)
+		default:
+			c.RecordDigest(blocks[0])
+		}
+	})
+	if turnErr != nil {
+		return turnErr
 	}
-	return nil
+	return err
 }

@@ -27,18 +27,19 @@ type pacer struct {
 	// nextAt holds the earliest time for the next reply. Whoever has taken the value may build one.
 	nextAt         chan time.Time
 	bytesPerSecond float64
+	maxRequests    int32
 	requestCount   atomic.Int32
 }
 
-func newPacer(bytesPerSecond float64) *pacer {
-	p := &pacer{nextAt: make(chan time.Time, 1), bytesPerSecond: bytesPerSecond}
+func newPacer(bytesPerSecond float64, maxRequests int32) *pacer {
+	p := &pacer{nextAt: make(chan time.Time, 1), bytesPerSecond: bytesPerSecond, maxRequests: maxRequests}
 	p.nextAt <- time.Time{}
 	return p
 }
 
 func (p *pacer) buildReply(ctx context.Context, build func() ([]byte, error)) (reply []byte, err error) {
 	defer p.requestCount.Add(-1)
-	if p.requestCount.Add(1) > maxPacedRequests {
+	if p.requestCount.Add(1) > p.maxRequests {
 		return nil, errTooManyDownloads
 	}
 	var nextAt time.Time

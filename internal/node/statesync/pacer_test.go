@@ -12,7 +12,7 @@ import (
 
 func TestPacerSpacesConcurrentReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bulk, startedAt := newPacer(1000), time.Now()
+		bulk, startedAt := newPacer(1000, maxPacedRequests), time.Now()
 		var offsets []time.Duration
 		build := func() ([]byte, error) {
 			offsets = append(offsets, time.Since(startedAt))
@@ -35,7 +35,7 @@ func TestPacerSpacesConcurrentReplies(t *testing.T) {
 
 func TestPacerRefusesRequestsBeyondItsCap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bulk, release := newPacer(1000), make(chan struct{})
+		bulk, release := newPacer(1000, maxPacedRequests), make(chan struct{})
 		build := func() ([]byte, error) { <-release; return nil, nil }
 		for range maxPacedRequests {
 			go func() { _, _ = bulk.buildReply(t.Context(), build) }()

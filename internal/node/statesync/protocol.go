@@ -103,8 +103,7 @@ func (s summary) listSyncedRanges() []interval.Range { return interval.Subtract(
 type rangeRequest struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
-	// IsLookup exempts a single block from the pacer, so that look-ups and catch-ups do not displace each
-	// other. It costs about as much as methodNonce, which reads a block too.
+	// IsLookup gives a single block another pacer, so that look-ups and catch-ups do not displace each other.
 	IsLookup bool `json:"is_lookup,omitempty"`
 }
 
@@ -117,7 +116,8 @@ type chunkRequest struct {
 // nonceRequest asks who used a nonce. Head is that of the caller.
 type nonceRequest struct {
 	chain.NonceKey
-	Head Head `json:"head"`
+	Head       Head `json:"head"`
+	NeedsProof bool `json:"needs_proof,omitempty"`
 }
 
 // NonceReport is the result of a look-up in the index of one or more nodes.
@@ -128,6 +128,8 @@ type NonceReport struct {
 	Key string `json:"key,omitempty"`
 	// Use is nil if the index lacks the nonce.
 	Use *chain.NonceUse `json:"use"`
+	// Proof is that of Use. It is optional.
+	Proof *useProof `json:"proof,omitempty"`
 	// Searched is the checked heights that the index covered throughout the look-up.
 	Searched []interval.Range `json:"searched,omitempty"`
 }

@@ -35,7 +35,7 @@ var replyBuffers = sync.Pool{New: func() any { return new(replyBuffer) }}
 
 // ServeChain answers peers' requests for blocks, snapshots and outcomes from dataStore. While
 // checkNode returns an error, or the history is not proven yet, every request gets an error.
-func ServeChain(network Network, dataStore *store.Store, checkNode func() error, getCoverage func() Coverage) {
+func ServeChain(network Network, dataStore *store.Store, checkNode func() error, getCoverage func() Coverage, runLookupTurn TurnRunner) {
 	checkServable := func() error {
 		if err := checkNode(); err != nil || dataStore.History.GetAccumulator() != nil {
 			return err
@@ -43,7 +43,7 @@ func ServeChain(network Network, dataStore *store.Store, checkNode func() error,
 		return errNoAccumulator
 	}
 	s := server{network: network, checkServable: checkServable}
-	bulk := server{network, checkServable, newPacer(maxServedBytesPerSecond)}
+	bulk := server{network, checkServable, newPacer(maxServedBytesPerSecond, maxPacedRequests)}
 	handleJSON(s, methodSummary, func(_ chain.ValidatorID, head Head) (summary, error) {
 		offer, summaryErr := buildSummary(dataStore, getCoverage())
 		relation, err := relateHead(dataStore.History, head)
@@ -58,11 +58,13 @@ func ServeChain(network Network, dataStore *store.Store, checkNode func() error,
 		}
 		return nil, fmt.Errorf("ID list of heights %d to %d: %w", span.First, span.Last, storage.ErrNotStored)
 	})
-	handleJSON(s, methodNonce, func(_ chain.ValidatorID, request nonceRequest) (NonceReport, error) {
-		report, lookupErr := findStoredUse(dataStore, request.NonceKey, getCoverage())
-		relation, err := relateHead(dataStore.History, request.Head)
-		report.ChainRelation = relation
-		return report, errors.Join(lookupErr, err)
+	lookups, lookupPacer := newLookupServer(dataStore.History, runLookupTurn), newPacer(maxServedBytesPerSecond, maxLookupDownloads)
+	handleBytes(s, methodNonce, func(ctx context.Context, _ chain.ValidatorID, request nonceRequest) ([]byte, error) {
+		report, err := lookups.answerRequest(ctx, request, getCoverage())
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(report)
 	})
 	handleBytes(s, methodManifest, func(_ context.Context, _ chain.ValidatorID, height uint64) ([]byte, error) {
 		for _, manifest := range dataStore.Snapshots.List() {
@@ -85,7 +87,7 @@ func ServeChain(network Network, dataStore *store.Store, checkNode func() error,
 			return dataStore.History.ReadEncoded(buffer[:], request.From, request.To, maxBlocksReplySize)
 		}
 		if request.IsLookup && request.From == request.To {
-			return readBlocks()
+			return lookupPacer.buildReply(ctx, readBlocks)
 		}
 		return bulk.pacer.buildReply(ctx, readBlocks)
 	})
@@ -125,19 +127,6 @@ func readHeaders(history *history.History, request rangeRequest) (reply []byte, 
 		reply = header.AppendEncoded(reply)
 	}
 	return reply, err
-}
-
-func findStoredUse(dataStore *store.Store, key chain.NonceKey, coverage Coverage) (report NonceReport, err error) {
-	report.Coverage, report.Key = coverage, formatNonceKey(key)
-	before := dataStore.History.ListSearchableRanges()
-	if use, err := dataStore.History.FindCheckedNonceUse(key); err == nil {
-		report.Use = &use
-	} else if !errors.Is(err, storage.ErrNotStored) && !errors.Is(err, storage.ErrUnchecked) {
-		return report, err
-	}
-	// The history may have grown or been pruned during the look-up.
-	report.Searched = interval.Intersect(before, dataStore.History.ListSearchableRanges())
-	return report, nil
 }
 
 // ServeGenesis answers peers' requests for the genesis files.

@@ -39,7 +39,7 @@ func TestDownloadFromSilentHolderFailsBeforeTheSlowTimeout(t *testing.T) {
 	clocktest.WaitUntil(t, time.Minute, "the holder is known", func() bool { return len(local.ListPeers()) > 0 })
 
 	startedAt := time.Now()
-	_, err := NewClient(local, nil).fetchHeaders(t.Context(), holder.GetSelf().ID, 1, 5)
+	_, err := NewClient(local, nil, runUnlimited).fetchHeaders(t.Context(), holder.GetSelf().ID, 1, 5)
 	require.ErrorIs(t, err, errBulkTimeout)
 	require.Less(t, time.Since(startedAt), slowIdleTimeout)
 }

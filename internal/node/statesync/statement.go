@@ -78,7 +78,7 @@ func decodeStatement(data []byte) (chain.Statement, error) {
 }
 
 // ServeStatements answers peers from the index of stored. runTurn shares out the CPU time. checkNode is that of ServeChain.
-func ServeStatements(network Network, stored *history.History, checkNode func() error, runTurn func(context.Context, func()) error) {
+func ServeStatements(network Network, stored *history.History, checkNode func() error, runTurn TurnRunner) {
 	handleJSON(server{network: network, checkServable: checkNode}, methodStatement, func(_ chain.ValidatorID, request statementMessage) (reply statementMessage, err error) {
 		ctx, cancel := context.WithTimeout(context.Background(), statementReplyTime)
 		defer cancel()

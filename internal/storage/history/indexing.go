@@ -279,17 +279,16 @@ func (h *History) findIndexedUse(current *index.Index, key chain.NonceKey, reads
 }
 
 func (h *History) findUseInBlock(holder *segment, ordinal int, key chain.NonceKey) (use chain.NonceUse, isFound bool, err error) {
-	payload, err := h.readCachedPayload(holder, ordinal)
-	if err != nil {
-		return use, false, err
-	}
-	encodedBlock, outcomes, err := splitPayload(payload)
-	if err == nil {
-		use, isFound, err = chain.FindEncodedNonceUse(encodedBlock, outcomes, key)
-	}
-	if err != nil {
-		at, _ := holder.locateFrame(ordinal)
-		return chain.NonceUse{}, false, &storage.DamageError{Path: holder.getPath(), Offset: at.Offset, Reason: err.Error()}
-	}
-	return use, isFound, nil
+	err = h.visitCachedPayload(holder, ordinal, func(payload []byte) error {
+		encodedBlock, outcomes, err := splitPayload(payload)
+		if err == nil {
+			use, isFound, err = chain.FindEncodedNonceUse(encodedBlock, outcomes, key)
+		}
+		if err != nil {
+			at, _ := holder.locateFrame(ordinal)
+			return &storage.DamageError{Path: holder.getPath(), Offset: at.Offset, Reason: err.Error()}
+		}
+		return nil
+	})
+	return use, isFound, err
 }
