@@ -43,7 +43,7 @@ func (c *Cluster) cutFromPeers(n *node, matches func(*node) bool) {
 
 // endDegradation ends every fault of the node, and starts its process if necessary.
 func (n *node) endDegradation() {
-	n.degradation, n.machine.slowdown = degradation{}, 1
+	n.degradation, n.machine.slowdown, n.machine.commitTime = degradation{}, 1, 0
 	n.rollBackRelease()
 	n.start()
 	n.resume()

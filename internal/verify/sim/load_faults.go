@@ -56,6 +56,13 @@ var loadFaults = map[string]loadFault{
 	"slow-fifth": func(c *Cluster, _ *LoadOptions) func() {
 		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.degradation.delay, n.degradation.loss = 200*time.Millisecond, 0.05 })
 	},
+	// A commit takes 9 operations of a disk with 60 IOPS.
+	"slow-disks": func(c *Cluster, _ *LoadOptions) func() {
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.machine.commitTime = 150 * time.Millisecond })
+	},
+	"slow-cores": func(c *Cluster, _ *LoadOptions) func() {
+		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.machine.slowdown = 3 })
+	},
 	"lossy-fifth": func(c *Cluster, _ *LoadOptions) func() {
 		return c.failMachines(len(c.machines)/stoppedDivisor, func(n *node) { n.degradation.loss = 0.2 })
 	},

@@ -15,6 +15,8 @@ type machine struct {
 	id step.MachineID
 	// costScale multiplies unitCosts, and slowdown is a fault on top of that.
 	costScale, slowdown float64
+	// commitTime is a fault: each commit of any of the machine's validators occupies its disk for that long, until diskFreeAt.
+	commitTime, diskFreeAt time.Duration
 	// hypervisor is nil unless Hardware.HasHypervisor.
 	hypervisor *hypervisor
 	// busyUntil is when the core finishes the work that it has been charged for.

@@ -209,7 +209,8 @@ func (n *node) syncDisk() {
 		}
 	}
 	diskTime := m.drawDuration(time.Millisecond, 6*time.Millisecond) * 3 / 2 // The log's end is one page, and takes half as long.
-	n.scheduleTask(max(n.diskFrozenUntil-m.now, 0)+n.degradation.syncDelay+diskTime, func() {
+	m.diskFreeAt = max(m.diskFreeAt, m.now) + m.commitTime
+	n.scheduleTask(max(n.diskFrozenUntil, m.diskFreeAt)-m.now+n.degradation.syncDelay+diskTime, func() {
 		synced := n.disk.syncRecords(len(unsynced))
 		m.runSerially(func() { n.cluster.checker.checkSynced(n, synced) })
 		n.engine.ConfirmSynced(n.readClock(), batch)
