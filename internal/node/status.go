@@ -45,6 +45,9 @@ func (n *Node) GetStatus() client.Status {
 		status.PendingIDs = collections.Map(*payments, func(payment chain.Payment) string { return payment.FormatID(n.config.GenesisHash) })
 	}
 	status.DisputedBy = report.engine.DisputedBy
+	if report.engine.Slowness != "" && report.health == engine.Serving {
+		status.Warnings = append(status.Warnings, "slower than its peers: "+report.engine.Slowness)
+	}
 	if found := report.engine.Disagreement; found != nil {
 		status.Disagreement = &client.Disagreement{
 			Height: found.Height, BlockID: found.BlockID.String(), Proposer: found.Proposer,

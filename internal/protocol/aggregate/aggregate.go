@@ -83,6 +83,8 @@ type Aggregator struct {
 
 	// counts is oldest first.
 	counts []*count
+	// ownedLocks are the node's unreported locks on undecided owned blocks.
+	ownedLocks []message.Claim
 }
 
 // New returns an Aggregator without counts.
@@ -91,7 +93,7 @@ func New(context *step.Context, blocks *consensus.Chain, view *peers.View) *Aggr
 }
 
 // DropCounts forgets the counts, whose slots a new epoch has voided.
-func (a *Aggregator) DropCounts() { a.counts = nil }
+func (a *Aggregator) DropCounts() { a.counts, a.ownedLocks = nil, nil }
 
 // ensureCount returns the count for claim, or nil if its height is too old or its roster is not known yet.
 func (a *Aggregator) ensureCount(claim message.Claim) *count {
@@ -106,6 +108,23 @@ func (a *Aggregator) ensureCount(claim message.Claim) *count {
 	}
 	a.counts = append(a.counts, &count{key: newKey(claim)})
 	return a.counts[len(a.counts)-1]
+}
+
+// AddBacking reports a durable vote or lock. A lock on an owned block waits for ReportOwnedLocks, since samples decide most of those.
+func (a *Aggregator) AddBacking(backing consensus.Backing) {
+	if backing.IsOwned {
+		a.ownedLocks = append(a.ownedLocks, backing.Claim)
+	} else {
+		a.Report(backing.Claim)
+	}
+}
+
+// ReportOwnedLocks reports the locks that wait. Heights are accepted in order, so a count helps only if those below it have one too.
+func (a *Aggregator) ReportOwnedLocks() {
+	for _, claim := range a.ownedLocks {
+		a.Report(claim)
+	}
+	a.ownedLocks = a.ownedLocks[:0]
 }
 
 // Report starts to count a claim that this validator has durably backed.
@@ -248,6 +267,7 @@ func (a *Aggregator) announceChild(c *count, hop message.Hop, child *childCount)
 func (a *Aggregator) Step() {
 	rootHeight := a.chain.GetRoot().Height
 	a.counts = slices.DeleteFunc(a.counts, func(c *count) bool { return c.Height+keptHeights <= rootHeight })
+	a.ownedLocks = slices.DeleteFunc(a.ownedLocks, func(claim message.Claim) bool { return claim.Height <= rootHeight })
 	for _, c := range a.counts {
 		if c.retryAt != 0 && c.Height > rootHeight && a.step.AwaitDeadline(c.retryAt) {
 			c.retryAt = 0

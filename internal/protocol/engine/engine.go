@@ -196,9 +196,10 @@ func (e *Engine) applyChanges() {
 	e.proposer.NoteChanges(&changes)
 	e.peers.Refresh()
 	for _, backing := range changes.Backed {
-		if !backing.IsOwned || e.poller.CountsOwnedLocks() {
-			e.aggregator.Report(backing.Claim)
-		}
+		e.aggregator.AddBacking(backing)
+	}
+	if e.poller.CountsOwnedLocks() {
+		e.aggregator.ReportOwnedLocks()
 	}
 }
 

@@ -39,6 +39,8 @@ type Status struct {
 	IsConfirmed bool
 	// IsBusy says that other nodes would answer a client sooner.
 	IsBusy bool
+	// Slowness names what makes the node much slower than most of its peers, or is empty.
+	Slowness string
 	// Member reports whether the node is in the roster of the next height.
 	Member bool
 	// Voting reports whether the node is a member and casts votes.
@@ -126,7 +128,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		UndecidedBlocks: len(e.chain.ListUndecided()), OpenRounds: e.poller.CountOpenRounds(), Counters: e.step.Counters,
 	}
 	status.Forgeries, status.IsOverBudget, status.Verify = e.verifier.ListForgeries(), e.verifier.IsOverBudget(), e.step.Parameters.Verify
-	status.IsBusy = e.isBusy(now)
+	status.IsBusy, status.Slowness = e.isBusy(now), e.peers.DescribeSlowness()
 	status.Voting = status.Member && e.gates.CanVote() && !isHalted
 	if len(roles.Proposers) > 0 {
 		status.Proposer = e.peers.GetRoster().GetMember(roles.Proposers[0]).Name
@@ -148,10 +150,10 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	return status
 }
 
-// isBusy reports whether the node has less spare CPU than most, has a poor link, or has lately trailed its peers' decisions.
+// isBusy reports whether the node has less spare CPU than most, has a poor link, or has lately trailed its peers' locks or decisions.
 func (e *Engine) isBusy(now time.Duration) bool {
 	self, slot := e.peers.GetSelf()
-	return self != nil && e.peers.IsBusy(slot) || e.peers.HasPoorLink() || e.gates.HasTrailed(now)
+	return self != nil && e.peers.IsBusy(slot) || e.peers.HasPoorLink() || e.peers.LocksLate() || e.gates.HasTrailed(now)
 }
 
 // judgeHealth returns the most fundamental problem, so that a cause hides its symptoms.

@@ -55,12 +55,15 @@ func (t *Table) GetOwnLoad() Load { return t.ownLoad }
 // GetLoad returns the last Load that the validator in slot is known to have published.
 func (t *Table) GetLoad(slot roster.Slot) Load { return Load(t.getCounter(int(slot)) % degradedBit) }
 
-// SetOwnDegraded sets whether the next Beat publishes that the node's link is slow.
+// CountLoadChanges returns a number that grows whenever a result of GetLoad changes.
+func (t *Table) CountLoadChanges() uint64 { return t.loadChangeCount }
+
+// SetOwnDegraded sets whether the next Beat publishes that the node is slow.
 func (t *Table) SetOwnDegraded(isDegraded bool) {
 	if t.ownFlags = 0; isDegraded {
 		t.ownFlags = degradedBit
 	}
 }
 
-// IsDegraded reports whether the last known beat of the validator in slot says that its link is slow.
+// IsDegraded reports whether the last known beat of the validator in slot says that it is slow.
 func (t *Table) IsDegraded(slot roster.Slot) bool { return t.getCounter(int(slot))&degradedBit != 0 }

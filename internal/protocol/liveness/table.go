@@ -57,6 +57,8 @@ type Table struct {
 	nextSlot int
 	ownLoad  Load
 	ownFlags uint16
+	// loadChangeCount is the result of CountLoadChanges.
+	loadChangeCount uint64
 }
 
 // ResetSlot gives slot to a new validator, which is trusted until it times out.
@@ -82,6 +84,9 @@ func (t *Table) setCounter(now time.Duration, slot int, counter uint16) {
 	if t.getCounter(slot) == unknown || now-t.advancedAt[slot] > t.scaleTimeout(maxSteadyGap) {
 		t.steadySince[slot] = now
 	}
+	if t.getCounter(slot)%degradedBit != counter%degradedBit {
+		t.loadChangeCount++
+	}
 	binary.BigEndian.PutUint16(t.counters[slot*counterSize:], counter)
 	t.advancedAt[slot] = now
 }
@@ -96,7 +101,10 @@ func (t *Table) KeepLive(now time.Duration, slot roster.Slot) { t.advancedAt[slo
 
 // Retract withdraws the node's own counter, whose last beat no peer may have heard. Merge then brings
 // back the value that they know.
-func (t *Table) Retract(slot roster.Slot) { clear(t.counters[int(slot)*counterSize:][:counterSize]) }
+func (t *Table) Retract(slot roster.Slot) {
+	clear(t.counters[int(slot)*counterSize:][:counterSize])
+	t.loadChangeCount++
+}
 
 // AppendSegment appends the next counters in rotation, in at most maxSize bytes.
 func (t *Table) AppendSegment(buffer []byte, maxSize int) []byte {

@@ -10,7 +10,7 @@ import (
 	"rowena.example/snownet/internal/protocol/snow"
 )
 
-// A validator behind a slow or lossy link answers, so nobody suspects it, and each of its roles delays others until a timeout.
+// A validator behind a slow or lossy link, like one with a lockLag, answers, so nobody suspects it, and each of its roles delays others until a timeout.
 // It can tell by itself, since even its nearest peer answers late. It then publishes that it is degraded, and its peers
 // route around it as around a suspect. But it still gets the blocks, and is not evicted. journal/degraded-links.md has the measurements.
 const (
@@ -100,9 +100,26 @@ func (v *View) HasPoorLink() bool {
 	return v.ownLink.isDegraded || v.lossySince != 0 && v.step.Now-v.lossySince >= lossyTime/2
 }
 
-// GetDegradedRoundTrip returns the node's latest round trip if its peers avoid it as degraded, and otherwise 0.
+// DescribeSlowness names what makes the node much slower than most of its peers, or returns "".
+func (v *View) DescribeSlowness() string {
+	switch {
+	case v.LocksLate() && v.lockLag.isDiskAtFault:
+		return "its disk syncs late"
+	case v.LocksLate():
+		return "its CPU verifies blocks late"
+	case v.ownLink.isDegraded:
+		return "its link delays packets"
+	case v.HasPoorLink():
+		return "its link loses packets"
+	case v.table.GetOwnLoad() >= liveness.HighLoad && v.GetLoadShare(liveness.MediumLoad) < 0.5:
+		return "its CPU has little time to spare"
+	}
+	return ""
+}
+
+// GetDegradedRoundTrip returns the node's latest round trip if its peers avoid it for its link, and otherwise 0.
 func (v *View) GetDegradedRoundTrip() time.Duration {
-	if v.self == nil || !v.degraded[v.selfSlot] {
+	if v.self == nil || !v.degraded[v.selfSlot] || !v.HasPoorLink() {
 		return 0
 	}
 	return v.ownLink.lastRoundTrip
@@ -111,7 +128,7 @@ func (v *View) GetDegradedRoundTrip() time.Duration {
 // IsHeard reports whether the heartbeat of the member in slot advances. Unlike IsLive, that holds for a degraded member.
 func (v *View) IsHeard(slot roster.Slot) bool { return v.live[slot] || v.degraded[slot] }
 
-// IsDegraded reports whether the member in slot is avoided for its slow or lossy link.
+// IsDegraded reports whether the member in slot is avoided for its slow disk, core or link.
 func (v *View) IsDegraded(slot roster.Slot) bool { return v.degraded[slot] }
 
 // IsSlow reports whether id is degraded, or was demoted for its lateness. What it is asked for queues behind its backlog.

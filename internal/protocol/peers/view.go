@@ -29,6 +29,7 @@ type View struct {
 	*Delays
 	roundTripLimit roundTripLimit
 	ownLink        ownLink
+	lockLag        lockLag
 	// lossySince is when the own link became lossy, or 0.
 	lossySince time.Duration
 
@@ -54,6 +55,9 @@ type View struct {
 	// population is what rounds draw from, localPopulation its part in this site without the node
 	// itself, and suspects the rest of the undecided heights' members. bySite is population in site order.
 	population, localPopulation, suspects, bySite []roster.Slot
+	// loadCounts has the number of members of population with each liveness.Load, as of the table's countedLoadChanges.
+	loadCounts         [liveness.FullLoad + 1]int
+	countedLoadChanges uint64
 	// spans starts at the first undecided height. Draws keep it, so it is replaced, never modified.
 	spans              []Span
 	hasQuorum          bool
@@ -170,8 +174,8 @@ func (v *View) KeepSelfLive() {
 // UpdateLiveness updates the suspicions. Unless isFit, the node keeps its own heartbeat still, so
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {
-	if v.self != nil && isFit {
-		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded)
+	if v.updateLockLag(isFit); v.self != nil && isFit {
+		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded || v.LocksLate())
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}
 	// Rounds follow the blocks, so a heartbeat may need an interval and a round trip, however many queries this node sends.
@@ -187,6 +191,7 @@ func (v *View) Refresh() {
 	if v.isStale || len(v.spans) > 1 && v.spans[1].From <= v.chain.GetRoot().Height+1 {
 		v.isStale, v.roles.isStale = false, true
 		v.rebuildPopulation()
+		v.countLoads()
 		v.rebuildSites()
 	} else if v.busy.hasChanged {
 		v.rebuildSites()

@@ -37,7 +37,9 @@ type round struct {
 	// Answers that were not held are back by expectedAt.
 	expectedAt, deadline time.Duration
 	answered             []roster.Slot
-	pollResponses        []consensus.PollResponse
+	// reachedCount of the answers came from peers that had locked the awaited height.
+	reachedCount  int
+	pollResponses []consensus.PollResponse
 }
 
 // Poller asks and answers queries.
@@ -144,6 +146,7 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 	p.gates.NoteAnswer(from, askedAt, answer)
 	if from != p.step.Self.ID {
 		p.peers.NotePeerRoundTrip(from, max(p.step.Now-askedAt-answer.HeldTime, 0))
+		p.peers.NotePeerLock(answer.GreatestHeight)
 	}
 	slot, isMember := p.observeBranch(from, &answer.Branch)
 	index := slices.IndexFunc(p.open, func(r *round) bool { return r.stamp == answer.Round })
@@ -155,7 +158,9 @@ func (p *Poller) ReceiveAnswer(from chain.ValidatorID, answer *message.Answer) {
 		return
 	}
 	r.answered = append(r.answered, slot)
-	p.peers.NoteAnswer()
+	if p.peers.NoteAnswer(); answer.GreatestHeight >= r.awaited.Height {
+		r.reachedCount++
+	}
 	for i, parent := 0, answer.Branch.Parent; r.isRepresentative && i < len(answer.Branch.VoteStates); i++ {
 		voteState, height := &answer.Branch.VoteStates[i], answer.Branch.FromHeight+uint64(i)
 		r.pollResponses = append(r.pollResponses, consensus.PollResponse{Slot: slot, Height: height, Parent: parent, PollResponse: snow.PollResponse{Preferred: voteState.Preferred, Vote: voteState.Vote}})
@@ -185,8 +190,8 @@ func (p *Poller) ObserveSelf() {
 func (p *Poller) CloseRounds() {
 	p.open = slices.DeleteFunc(p.open, func(r *round) bool {
 		isComplete, isLate := len(r.answered) == len(r.slots), p.step.AwaitDeadline(r.deadline)
-		if r.isWatched && !isComplete {
-			p.watchRound(r)
+		if r.isWatched {
+			p.watchRound(r, isComplete || isLate)
 		}
 		if r.isRepresentative && (isLate || p.canTally(r)) {
 			r.isRepresentative = false

@@ -50,6 +50,8 @@ type schedule struct {
 	pooledHeight             uint64
 	conflictSets             []consensus.ConflictSet
 	usesGossip, countsInTree bool
+	// lateShare is the recent share of the first rounds' peers whose lock came late or never, while most others' came in time.
+	lateShare float64
 	// needsFollowUp says that an answer has been late in a uniform round.
 	needsFollowUp bool
 	// followUpsEmptyAt is when the allowance of follow-up rounds would have been empty, had it been filling ever since.
@@ -67,7 +69,7 @@ func (p *Poller) Start() {
 // CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree. It does
 // so well before sampling gives way, since the tree needs a quorum's reports and each node sees another share of losses.
 func (p *Poller) CountsOwnedLocks() bool {
-	return p.schedule.usesGossip || p.schedule.countsInTree || p.peers.GetLossShare() > maxLossShare/4
+	return p.schedule.usesGossip || p.schedule.countsInTree || max(p.peers.GetLossShare(), p.schedule.lateShare) > maxLossShare/4
 }
 
 // CanVote implements consensus.Policy.

@@ -23,6 +23,8 @@ const (
 	minTurnSize = 20
 	// maxFollowUps rounds suffice for a suspicion. Peers that are late for longer are slow, and more queries would only add load.
 	maxFollowUps = 8
+	// lateShareWeight is the weight of one first round in schedule.lateShare. One late lock of ten starts the reports to the tree.
+	lateShareWeight = 1.0 / 3
 )
 
 // getTurn returns who starts a first round in conflictSet. It follows from the chain, so the members of a site agree on it.
@@ -72,19 +74,26 @@ func (p *Poller) startFirstRound(r *round, conflictSets []*consensus.ConflictSet
 	return p.sendUniformRound(r, append(p.chain.ListDecidedWithoutFirstRound(firstHeight), conflictSets...))
 }
 
-// watchRound asks for a follow-up round once an answer to r is late, unless its sender's load explains that.
-func (p *Poller) watchRound(r *round) {
+// watchRound measures how many locks of a first round are late. It asks for a follow-up round once an answer to r is late,
+// unless its sender's load explains that.
+func (p *Poller) watchRound(r *round, isClosing bool) {
 	if r.lateAt == 0 && r.awaited.Event == message.NoEvent {
 		r.lateAt = r.expectedAt
 	} else if r.lateAt == 0 && p.chain.HasReached(r.awaited) {
 		r.lateAt = p.step.Now + p.peers.GetRoundTrip() + p.step.Timing.LateBlockMargin/2 + p.getLoadDelay()
 	}
-	if r.lateAt != 0 && p.step.AwaitDeadline(r.lateAt) {
-		r.isWatched = false
-		p.schedule.needsFollowUp = p.schedule.needsFollowUp || slices.ContainsFunc(r.slots, func(slot roster.Slot) bool {
-			return !slices.Contains(r.answered, slot) && p.peers.GetLoad(slot) < liveness.HighLoad
-		})
+	if r.lateAt == 0 || !isClosing && !p.step.AwaitDeadline(r.lateAt) {
+		return
 	}
+	s := &p.schedule
+	r.isWatched = false
+	// Without a majority the block itself is late, which says nothing about any peer.
+	if r.awaited.Event == message.LockEvent && 2*r.reachedCount > len(r.slots) {
+		s.lateShare += lateShareWeight * (1 - float64(r.reachedCount)/float64(len(r.slots)) - s.lateShare)
+	}
+	s.needsFollowUp = s.needsFollowUp || p.step.Now >= r.lateAt && slices.ContainsFunc(r.slots, func(slot roster.Slot) bool {
+		return !slices.Contains(r.answered, slot) && p.peers.GetLoad(slot) < liveness.HighLoad
+	})
 }
 
 // startFollowUpRound sends a plain round between turns. A suspicion rests on a number of queries, so turns

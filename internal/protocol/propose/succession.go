@@ -107,11 +107,11 @@ func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 	return successor
 }
 
-// isBehind reports whether the node proposes, and lacks the CPU for it. It then hands over before a backup demotes it.
+// isBehind reports whether the node proposes, and lacks the CPU or the disk for it. It then hands over before a backup demotes it.
 // A backup that has taken over was not chosen for its load, and so may do that at once. Its wait for the fence counts
 // as lateness, so one that is at all slow leaves the rest of the backlog to another machine.
 func (p *Proposer) isBehind() bool {
-	return p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
+	return p.peers.LocksLate() || p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
 }
 
 // keepsRole reports whether a proposer that keeps up stays for another term, instead of naming successor. At the peak a

@@ -185,7 +185,8 @@ func TestRunningNetworkGetsAStoreAndMovesToAnother(t *testing.T) {
 	n.waitForStatus("n0", "copy its objects to the second store", func(status client.Status) bool {
 		return len(listBlockObjects(t, second)) >= len(listBlockObjects(t, first)) && len(status.HistoryStores) == 2 && len(inventory.Heights(status.TieredRanges).Subtract(status.HistoryStores[1].ProvenRanges)) == 0
 	})
-	require.Empty(t, n.getStatus("n0").Warnings)
+	// On a busy machine the archive may really be slower than its peers.
+	require.Empty(t, slices.DeleteFunc(n.getStatus("n0").Warnings, func(warning string) bool { return strings.HasPrefix(warning, "slower than its peers") }))
 	damaged, err := os.OpenFile(listBlockObjects(t, second)[10], os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = damaged.WriteAt(make([]byte, 100), 1000)

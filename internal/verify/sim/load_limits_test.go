@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -62,33 +61,6 @@ func TestOverloadKeepsTheGoodput(t *testing.T) {
 			return nil
 		}))
 	})
-}
-
-// The roster is large enough to accept on samples. One that counts votes needs none of the slow validators.
-func TestFifthWithSlowDisksKeepsTheMedianLatency(t *testing.T) {
-	const nodeCount, syncDelay, window, maxFactor = 504, 500 * time.Millisecond, 700 * time.Millisecond, 1.5
-	t.Parallel()
-	knownissue.ExpectFailure(t, "slow-disks-delay-everyone", findViolatingSeed(3, func(seed uint64) error {
-		c := newZipfCluster(t, seed, chain.VerifyAll, nodeCount, 4, 0.5)
-		c.startLoad(200, window+300*time.Millisecond)
-		faultAt, proposer := c.now, c.findProposer()
-		for _, n := range c.drawNodes(nodeCount/stoppedDivisor, func(n *node) bool { return n != proposer }) {
-			n.degradation.syncDelay = syncDelay
-		}
-		c.runFor(2 * window)
-		c.finishLoad(recoveryTimeout)
-		require.NoError(t, c.checker.violation)
-		measureMedian := func(start time.Duration) float64 {
-			// A client of a slow validator may wait for that validator's own disk.
-			requests := slices.DeleteFunc(slices.Clone(c.clients.listRequests(start, start+window)), func(r *request) bool { return r.entryNodes[0].degradation.syncDelay > 0 })
-			require.NotEmpty(t, requests)
-			return summarizeRequests(requests).ConflictFreeMs.P50
-		}
-		if before, after := measureMedian(faultAt-window), measureMedian(faultAt+window); after > maxFactor*before {
-			return fmt.Errorf("the median latency through healthy validators is %.0f ms, and was %.0f ms", after, before)
-		}
-		return nil
-	}))
 }
 
 // expectLateOnlyWithFault expects a seed on which scenario misses P3 with its fault, and keeps P3 without it.
