@@ -24,7 +24,6 @@ Most are by reading, and none has a test.
 - `discard` does not count quarantined segments as copies. It reads every log within 30 s, so a large network may need `--force`.
 - A second quarantine of a log in one start rereads earlier, abandoned branches. `host.OpenLineage` ignores transient errors.
 - Damage to the MANIFEST of a large index may hide entries of statements. A sole holder that supplies blocks slowly is preferred to a snapshot.
-- A host name with a trailing dot may fail TLS in Python and Node.js.
 - After a rollback, an old directory's commands other than `up`, `add` and `host remove` still act on the restored nodes. With agents of release 4, a stale `up` still creates removed nodes.
 - A node of release 4 admits a bare index from a plain HTTP client or the Go SDK. The check before a rollback misses a first keyed transfer that arrives during it.
 - A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.

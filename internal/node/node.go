@@ -184,7 +184,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot bind the API port at %s: %w", n.config.APIAddress, err)
 	}
-	n.apiURL = n.access.getCredential().GetAPIScheme() + "://" + n.config.FormatAdvertisedAddress(listener.Addr().String())
+	n.apiURL = n.access.getCredential().FormatAPIURL(n.config.FormatAdvertisedAddress(listener.Addr().String()))
 	n.stopRequested = ctx.Done()
 	n.health.reportStarting(phaseStarting, "opening the data directory")
 

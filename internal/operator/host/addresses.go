@@ -20,11 +20,11 @@ func (l *Local) assignAddresses(current *record, config *nodeconfig.Config, call
 	advertiseHost := cmp.Or(l.options.AdvertiseHost, l.chooseAdvertiseHost(*config, callerHost))
 	config.AdvertiseHost = advertiseHost
 	config.PeerAddress, config.APIAddress = formatAddress(l.options.BindHost, current.PeerPort), formatAddress(l.options.BindHost, current.PeerPort+1)
-	scheme := "http"
+	apiAddress := formatAddress(advertiseHost, current.PeerPort+1)
+	current.PeerAddress, current.APIURL = formatAddress(advertiseHost, current.PeerPort), "http://"+apiAddress
 	if own, err := l.readNodeCredential(); err == nil { // Otherwise the node exits, and names the cause.
-		scheme = own.GetAPIScheme()
+		current.APIURL = own.FormatAPIURL(apiAddress)
 	}
-	current.PeerAddress, current.APIURL = formatAddress(advertiseHost, current.PeerPort), scheme+"://"+formatAddress(advertiseHost, current.PeerPort+1)
 }
 
 func (l *Local) readdressNode(ctx context.Context, current *record, callerHost string) error {

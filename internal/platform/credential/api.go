@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 )
 
 const (
@@ -59,6 +60,15 @@ func (c *Credential) GetAPIScheme() string {
 	return "http"
 }
 
+// FormatAPIURL returns the URL of the client API at address, which is host:port. With TLS it omits a host name's trailing dot:
+// Python and Node.js would send that as the server name, which RFC 6066 forbids and crypto/tls refuses.
+func (c *Credential) FormatAPIURL(address string) string {
+	if c.policy.UsesAPITLS {
+		address = strings.Replace(address, ".:", ":", 1)
+	}
+	return c.GetAPIScheme() + "://" + address
+}
+
 // GetToken returns the holder's bearer token for the client API.
 func (c *Credential) GetToken() string {
 	active := c.policy.getActive()
@@ -103,7 +113,7 @@ func (c *Credential) IssueAPICertificate(hostNames []string) (*tls.Certificate, 
 		if ip := net.ParseIP(name); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else {
-			template.DNSNames = append(template.DNSNames, name)
+			template.DNSNames = append(template.DNSNames, strings.TrimSuffix(name, "."))
 		}
 	}
 	key := requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
