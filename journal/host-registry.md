@@ -17,7 +17,7 @@ was given up, or the command names it and fails. An irreversible step checks fir
 **Rules.**
 
 - An entry is keyed by the host's ID and has a version. A directory changes it only when it changes its own record, so publishing an outdated copy undoes nothing.
-- Drained and deleted names only grow. They change a directory's entry only if the node's host answers without its record.
+- Drained and deleted names only grow. They change a directory's entry only if the node's host answers and shows no sign of the change.
 - `up` and `host remove` publish to all hosts. A drain, a deletion and a name claim reach seven, since a churn makes several each second.
 - `host remove` publishes before its own directory forgets the host, so that it can be repeated. `attach` drops the directory's copy: the first version kept it, which brought back the hosts from before a restore.
 - Names are claimed as a set of ranges. With a counter, two claims that the first host had ordered could refute each other on the second.

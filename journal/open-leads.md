@@ -9,10 +9,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - Seen once: after an interrupt, a scenario's report said that a node had stopped serving, although only the check was cancelled.
 - Seen in the [promise check](promise-check.md), on saturated cores: a stream of an archive node's whole chain timed out after 100 s. It is not traced.
 - Seen once at a load average of 187: when one node could not receive large packets, most transfers took over 2 s, and up to 16 s. It was not repeated on an idle machine.
-- Seen once, in system seed 632: after a stopped network was restarted on a faulty release, a second directory's rollback needed `--force`. By reading, `classifyReleaseChange` forgets the first release unless it was added strictly before the quorum's.
-- Seen once, in system seed 43908: a resync failed while its host was down, so its announcement was not withdrawn. For its 3 minutes the node counted as down, and a `restart` beside another fault timed out. `withdrawAnnouncement` forgets the entry after a failure.
-- Seen once, in system seed 43934: one directory drained a node whose host was cut off. It ran again after the heal, and the other directory's `up` kept it. The first then refused a rolling restart, and advised another `drain`.
-- Seen once, in system seed 21 with `-actions remove-host -episodes 2`: overlapping removals left only draining nodes. Each `drain` was then refused for the quorum, and `add` found no running node to join.
 
 ## From the fixes since release 4
 

@@ -13,7 +13,8 @@ The product changed between the batches. Since [the takeover fixes](takeovers-in
 | 40351, 40739 | The remedies did not follow an error's advice | Corrected |
 | 99, 632, 41754, 41875, 41948, 42227 | [Errors of the test](bugs/bug-system-test-model-errors.md) | Corrected; one is also a limit of the product |
 | 353, 43846 | [An unpublished host removal](bugs/bug-host-removal-not-published.md) | Fixed later |
-| 43908, 43934, 45405, and 21 with only `remove-host` | [Open leads](open-leads.md) | Open |
+| 43908, 43934, and 21 with only `remove-host` | [An announcement](bugs/bug-announcement-outlasts-its-command.md), [a missed drain](bugs/bug-missed-drain-known-to-one-directory.md), [`add`](bugs/bug-add-refused-beside-draining-nodes.md) | Fixed later |
+| 45405 | [Open leads](open-leads.md) | Open |
 
 ## On the main branch
 

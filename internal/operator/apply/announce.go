@@ -23,21 +23,25 @@ const MaxRetryDelay = time.Second
 // preconditionsKey is the context key of the host.Preconditions that RunAnnounced has established.
 type preconditionsKey struct{}
 
-// withdrawAnnouncement ignores failures, because an announcement that is not withdrawn expires.
+// withdrawAnnouncement keeps entry for a later command if a host misses the withdrawal, until the announcement has expired.
 func (e *Executor) withdrawAnnouncement(ctx context.Context, current *spec.State, entry spec.AnnouncementEntry) {
 	nodes := collections.Map(entry.Nodes, func(node inventory.Node) inventory.NodeStatus { return inventory.NodeStatus{Node: node} })
-	_ = e.sendAnnouncement(context.WithoutCancel(ctx), current, nodes, host.DeletionAnnouncement{ID: entry.ID, IsWithdrawn: true})
-	_ = e.UpdateState(ctx, func(latest *spec.State) error {
-		latest.Announcements = collections.Filter(latest.Announcements, func(other spec.AnnouncementEntry) bool { return other.ID != entry.ID })
+	isOver := !entry.FailedAt.IsZero() && time.Since(entry.FailedAt).Abs() >= host.AnnouncementLifetime ||
+		e.sendAnnouncement(context.WithoutCancel(ctx), current, nodes, host.DeletionAnnouncement{ID: entry.ID, IsWithdrawn: true}) == nil
+	entry.FailedAt = cmp.Or(entry.FailedAt, time.Now())
+	_ = e.UpdateState(ctx, func(latest *spec.State) error { // An entry that remains is withdrawn again.
+		if latest.Announcements = collections.Filter(latest.Announcements, func(other spec.AnnouncementEntry) bool { return other.ID != entry.ID }); !isOver {
+			latest.Announcements = append(latest.Announcements, entry)
+		}
 		return nil
 	})
 }
 
-// withdrawOrphanedAnnouncements withdraws the announcements whose process has exited.
+// withdrawOrphanedAnnouncements withdraws the announcements whose process has exited, or has failed to withdraw them.
 func (e *Executor) withdrawOrphanedAnnouncements(ctx context.Context) {
 	if current, err := e.ReadState(); err == nil {
 		for _, entry := range current.Announcements {
-			if e.Environment.GetState(entry.Owner) == process.Exited {
+			if !entry.FailedAt.IsZero() || e.Environment.GetState(entry.Owner) == process.Exited {
 				e.withdrawAnnouncement(ctx, current, entry)
 			}
 		}

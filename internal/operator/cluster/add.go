@@ -67,9 +67,13 @@ func Add(ctx context.Context, network *apply.Executor, options AddOptions) ([]st
 	if err != nil {
 		return nil, err
 	}
-	contacts := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
-		return status.State == inventory.Active && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
+	reachable := collections.Filter(statuses, func(status inventory.NodeStatus) bool {
+		return status.IsPresent() && status.PID != 0 && !status.Paused && slices.Equal(status.Cuts, inputs.cuts)
 	})
+	contacts := collections.Filter(reachable, func(status inventory.NodeStatus) bool { return status.State == inventory.Active })
+	if len(contacts) == 0 { // Overlapping drains can leave only nodes that wait for a successor.
+		contacts = reachable
+	}
 	if len(contacts) == 0 {
 		return nil, errors.New("no running node is reachable for a new one: run 'snownet up' or 'snownet fault heal', or pass --partition-of")
 	}

@@ -45,6 +45,8 @@ func surveyFirstHosts(ctx context.Context, network *apply.Executor, current *spe
 		}
 	}
 	if locations := listLocations(current, descriptions, failures, current.Settings.FirstRelease); len(locations) > 0 {
+		first, _ := host.CheckRelease(descriptions, current.Settings.FirstRelease) // listLocations has recorded the failures.
+		current.Settings.FirstReleaseSHA256 = first.SHA256
 		return locations, failures, nil
 	}
 	return nil, nil, newPlacementError("", failures)

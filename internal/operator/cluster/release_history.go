@@ -36,7 +36,8 @@ func classifyReleaseChange(ctx context.Context, network *apply.Executor, nodes [
 		common, commonAddedAt := findRelease(plan.FindQuorumRelease(observed))
 		hasQuorum := common.Name != ""
 		// If the first release's name was added after a quorum's release, it may name another binary by now.
-		if history = current.EstablishedReleases; len(history) == 0 && (!hasQuorum || firstAddedAt.Before(commonAddedAt)) {
+		isOriginal := first.SHA256 == current.Settings.FirstReleaseSHA256 || firstAddedAt.Before(commonAddedAt)
+		if history = current.EstablishedReleases; len(history) == 0 && (!hasQuorum || isOriginal) {
 			history = plan.ReleaseHistory{first}
 		}
 		if hasQuorum {

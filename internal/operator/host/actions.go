@@ -77,7 +77,7 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 }
 
 func (l *Local) applyToNode(ctx context.Context, current *record, request ActionRequest) error {
-	if err := current.checkAnnouncement(request.Preconditions.AnnouncementID); err != nil {
+	if err := l.checkAnnouncement(current, request.Preconditions.AnnouncementID); err != nil {
 		return err
 	}
 	if request.Action == Start || request.Action == Drain {

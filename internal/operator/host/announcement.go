@@ -14,11 +14,11 @@ import (
 
 const (
 	announcementPrefix = "deletion-"
-	// announcementLifetime ends the announcement of a command that died. It covers one observation of
+	// AnnouncementLifetime ends the announcement of a command that died. It covers one observation of
 	// the network and the calls that stop and wipe a node.
-	announcementLifetime = 3 * time.Minute
+	AnnouncementLifetime = 3 * time.Minute
 	// maxAnnouncementAge leaves an action the time to finish before other commands ignore its announcement.
-	maxAnnouncementAge = announcementLifetime - time.Minute
+	maxAnnouncementAge = AnnouncementLifetime - time.Minute
 )
 
 // DeletionAnnouncement is the argument of AnnounceDeletionTask.
@@ -76,9 +76,16 @@ func listAnnouncements(directory string, maxAge time.Duration) (paths []string) 
 	return paths
 }
 
+// listNodeAnnouncements is listAnnouncements for a node's directory, without those from before this agent started: their
+// commands could not withdraw them while it was down, and checkAnnouncement refuses their actions.
+func (l *Local) listNodeAnnouncements(directory string, maxAge time.Duration) []string {
+	const modificationTimeResolution = time.Second
+	return listAnnouncements(directory, min(maxAge, time.Since(l.startedAt)+modificationTimeResolution))
+}
+
 // listAnnouncedNames returns the DeletionAnnouncement.UncontrolledNames of all current announcements.
 func (l *Local) listAnnouncedNames() (names []string) {
-	for _, path := range listAnnouncements(l.getPath(nodesDirectoryName), announcementLifetime) {
+	for _, path := range listAnnouncements(l.getPath(nodesDirectoryName), AnnouncementLifetime) {
 		if contents, err := os.ReadFile(path); err == nil {
 			names = append(names, strings.Split(string(contents), "\n")...)
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -90,6 +91,7 @@ type Local struct {
 	Credential *credential.Source
 
 	options     Options
+	startedAt   time.Time
 	probeClient *http.Client
 	// inspectedReleases maps a release's name to its inspectedRelease.
 	inspectedReleases  sync.Map
@@ -103,7 +105,7 @@ func NewLocal(options Options) *Local {
 	options.BindHost = cmp.Or(options.BindHost, loopbackHost)
 	options.Ports = cmp.Or(options.Ports, DefaultLocalPorts)
 	environment := options.Environment.ApplyDefaults()
-	local := &Local{Environment: environment, options: options, Credential: credential.NewSource(options.CredentialFile, options.CredentialUpdateFile)}
+	local := &Local{Environment: environment, options: options, startedAt: time.Now(), Credential: credential.NewSource(options.CredentialFile, options.CredentialUpdateFile)}
 	local.probeClient = inventory.NewHTTPClient(local.GetConnector(), 1)
 	return local
 }

@@ -78,11 +78,11 @@ func (l *Local) checkUnrecordedNodesAreEmpty() error {
 	return err
 }
 
-func (r *record) checkAnnouncement(id uint64) error {
-	if id == 0 || slices.Contains(listAnnouncements(r.directory, maxAnnouncementAge), formatAnnouncementPath(r.directory, id)) {
+func (l *Local) checkAnnouncement(r *record, id uint64) error {
+	if id == 0 || slices.Contains(l.listNodeAnnouncements(r.directory, maxAnnouncementAge), formatAnnouncementPath(r.directory, id)) {
 		return nil
 	}
-	return fmt.Errorf("the command's checks are over %s old, and another operator may have changed the network since: run it again", maxAnnouncementAge)
+	return fmt.Errorf("the command's checks are over %s old or older than the agent, and another operator may have changed the network since: run it again", maxAnnouncementAge)
 }
 
 // checkHistoryIsCopied returns an error unless copies is nil or covers the blocks in the node's history and log.

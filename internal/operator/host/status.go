@@ -41,7 +41,7 @@ func (l *Local) GetStatus(ctx context.Context, request StatusRequest) ([]NodeSta
 	for index, name := range names {
 		workers.Go(func() {
 			directory, err := l.getNodeDirectory(name)
-			isAnnounced := err == nil && len(listAnnouncements(directory, announcementLifetime)) > 0
+			isAnnounced := err == nil && len(l.listNodeAnnouncements(directory, AnnouncementLifetime)) > 0
 			current, err := l.readRecord(name)
 			if err == nil {
 				l.recordMigratedInstance(ctx, current)

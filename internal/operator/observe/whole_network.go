@@ -66,19 +66,15 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 	for _, signed := range o.readRegistries(ctx, current, key.Sign(current.Registry), reports, failures, timeout) {
 		merged = merged.Merge(key.Verify(signed))
 	}
-	isRecordMissing := func(entry spec.NodeEntry) bool {
-		hostReports, hasAnswered := reports[entry.Host]
-		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name })
-	}
 	updated := current.Clone()
-	hasChanged = updated.ApplyRegistry(merged, isRecordMissing)
+	hasChanged = updated.ApplyRegistry(merged, reports)
 	if !hasChanged && bytes.Equal(updated.Registry.Encode(), current.Registry.Encode()) {
 		return false
 	}
 	err := keyErr // The entries are then unverified.
 	if err == nil {
 		err = o.UpdateState(ctx, func(latest *spec.State) error {
-			latest.ApplyRegistry(merged, isRecordMissing)
+			latest.ApplyRegistry(merged, reports)
 			return nil
 		})
 	}
@@ -132,8 +128,10 @@ func (o *Observer) readRegistries(ctx context.Context, current *spec.State, own 
 		}
 		readFrom(chosen)
 	}
-	if !slices.ContainsFunc(addresses, func(address string) bool { return len(reports[address]) > 0 }) {
-		readFrom(addresses) // All nodes may have moved to hosts that this directory lacks.
+	// A host without nodes reports no digest, and may have the only copy of a change. The polls of a wait ask it again
+	// only if all nodes may have moved to hosts that this directory lacks.
+	if empty := collections.Filter(addresses, func(address string) bool { return len(reports[address]) == 0 }); cached == nil || len(empty) == len(addresses) {
+		readFrom(empty)
 	}
 	readUnknown(func(holders []string) []string { return holders[:1] })
 	readUnknown(func(holders []string) []string { return holders[1:] })

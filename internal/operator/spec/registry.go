@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
 )
@@ -52,16 +53,23 @@ func (s *State) DeleteNodes(names []string) {
 }
 
 // ApplyRegistry merges other, takes over the changes that other directories have registered, and reports whether
-// the hosts or the nodes have changed. A node changes only if isRecordMissing holds, since otherwise its host knows best.
-func (s *State) ApplyRegistry(other inventory.Registry, isRecordMissing func(NodeEntry) bool) (hasChanged bool) {
+// the hosts or the nodes have changed. A node changes only if its host is in reports and shows no sign of the change.
+// One that has missed its drain thus has inventory.NodeStatus.MissedDrain in every directory.
+func (s *State) ApplyRegistry(other inventory.Registry, reports map[string][]host.NodeStatus) (hasChanged bool) {
+	lacksReport := func(entry NodeEntry, isMatch func(host.NodeStatus) bool) bool {
+		hostReports, hasAnswered := reports[entry.Host]
+		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name && isMatch(report) })
+	}
 	previousHosts, previousNodes := s.Hosts, s.Nodes
 	s.Registry = s.Registry.Merge(other)
 	if records := s.Registry.UpdateHosts(s.Hosts); !slices.Equal(records, s.Hosts) {
 		s.replaceHosts(records)
 	}
-	s.Nodes = collections.Filter(s.Nodes, func(entry NodeEntry) bool { return !s.Registry.Deleted.Contains(entry.Name) || !isRecordMissing(entry) })
+	s.Nodes = collections.Filter(s.Nodes, func(entry NodeEntry) bool {
+		return !s.Registry.Deleted.Contains(entry.Name) || !lacksReport(entry, func(host.NodeStatus) bool { return true })
+	})
 	for index, entry := range s.Nodes {
-		if entry.IsPresent() && s.Registry.Drained.Contains(entry.Name) && isRecordMissing(entry) {
+		if entry.IsPresent() && s.Registry.Drained.Contains(entry.Name) && lacksReport(entry, func(report host.NodeStatus) bool { return report.Drained || report.Draining }) {
 			s.Nodes[index].State = inventory.Drained
 		}
 	}

@@ -116,6 +116,8 @@ type Settings struct {
 	ArchiveCount      int                 `json:"archive_count"`
 	FirstRelease      string              `json:"first_release"`
 	NextNodeIndex     int                 `json:"next_node_index"`
+	// FirstReleaseSHA256 is that of FirstRelease at the network's creation. It is zero if release 4 has created it.
+	FirstReleaseSHA256 chain.Hash `json:"first_release_sha256,omitzero"`
 	// Verify is empty until an operator names a mode. VerifySetAtUnixMs orders its changes.
 	Verify            chain.Verification `json:"verify,omitempty"`
 	VerifySetAtUnixMs int64              `json:"verify_set_at_unix_ms,omitempty"`

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
@@ -33,11 +34,13 @@ func (s *State) ListSites() []string {
 	return sites
 }
 
-// AnnouncementEntry lets a later command withdraw the announcement of one that was killed.
+// AnnouncementEntry lets a later command withdraw the announcement of one that was killed, or that missed a host.
 type AnnouncementEntry struct {
 	ID    uint64           `json:"id"`
 	Owner process.Identity `json:"owner"`
 	Nodes []inventory.Node `json:"nodes"`
+	// FailedAt is the time of the first withdrawal that a host has missed.
+	FailedAt time.Time `json:"failed_at,omitzero"`
 }
 
 // HasLostState reports whether the directory is that of a one-machine network without its state file.

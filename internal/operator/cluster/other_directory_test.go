@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/operator/spec"
+)
+
+func TestAnnouncementWhoseHostMissedTheWithdrawalEnds(t *testing.T) {
+	for name, isOlderThanAgent := range map[string]bool{"with the agent": true, "at the next command": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork(t)
+			started := startAgent(t, network, host.Options{})
+			startOnAgents(t, network, 2, started)
+			require.NoError(t, network.RunAnnounced(t.Context(), getStatuses(t, network)[1:], func(inventory.Inventory) error { return nil }, func(context.Context) error {
+				started.stop()
+				return nil
+			}))
+			paths, err := filepath.Glob(filepath.Join(started.options.RootDirectory, "nodes", "n1", "deletion-*"))
+			require.NoError(t, err)
+			require.Len(t, paths, 1)
+			started.serve(t)
+			isAnnounced := func(status inventory.NodeStatus) bool { return status.DeletionAnnounced }
+			if isOlderThanAgent {
+				require.NoError(t, os.Chtimes(paths[0], time.Time{}, time.Now().Add(-time.Minute)))
+			} else {
+				require.NoError(t, os.Chtimes(paths[0], time.Time{}, time.Now()))
+				requireNames(t, findNames(t, network, isAnnounced), nil, "n1")
+				runUp(t, network)
+			}
+			require.Empty(t, findNames(t, network, isAnnounced))
+		})
+	}
+}
+
+func TestEveryDirectorySeesAMissedDrain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 3, startAgent(t, network, host.Options{}))
+	other := attachNetwork(t, network)
+	changeStoredState(t, network, func(current *spec.State) {
+		current.Nodes[2].State, current.Registry.Drained = inventory.Drained, current.Registry.Drained.Add("n2")
+	})
+	require.NoError(t, network.PublishDepartures(t.Context()))
+	requireNames(t, findNames(t, other, func(status inventory.NodeStatus) bool { return status.MissedDrain }), nil, "n2")
+}
+
+func TestDirectoryReadsTheRegistryOfAHostWithoutNodes(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	first, emptied, added := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, first, emptied)
+	_, err := Drain(t.Context(), network, selectNames("n1"))
+	require.NoError(t, err)
+	require.NoError(t, deleteDrainedNodes(t.Context(), network, []string{"n1"}))
+	outdated := attachNetwork(t, network)
+	require.NoError(t, addHosts(t.Context(), network, []string{added.address}))
+	current, err := network.ReadState()
+	require.NoError(t, err)
+	require.Empty(t, network.SendRegistry(t.Context(), current, []string{emptied.address}))
+
+	nextCommand, err := apply.NewExecutor(outdated.GetDirectory())
+	require.NoError(t, err)
+	require.NoError(t, nextCommand.AdoptChanges(t.Context()))
+	hosts, err := outdated.ListHosts()
+	require.NoError(t, err)
+	require.Len(t, hosts, 3)
+}
+
+func TestAddJoinsNodesThatAllWaitForASuccessor(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	require.NoError(t, network.UpdateNodes(t.Context(), []string{"n0", "n1"}, func(entry *spec.NodeEntry) {
+		entry.State, entry.Owner = inventory.Draining, identifyExitedProcess()
+	}))
+	names, err := Add(t.Context(), network, AddOptions{})
+	requireNames(t, names, err, "n2")
+	names, err = Drain(t.Context(), network, selectNames("n0", "n1"))
+	requireNames(t, names, err, "n0", "n1")
+}
+
+func TestFirstReleaseIsARollbackEvenIfItWasAddedLast(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	addMockRelease(t, network, "next")
+	require.NoError(t, os.Chtimes(network.GetPath("releases", "next"), time.Time{}, time.Unix(1, 0)))
+	runDown(t, network)
+	_, err := Up(t.Context(), network, UpOptions{ToRelease: "next"})
+	require.NoError(t, err)
+	changeStoredState(t, network, func(current *spec.State) { current.EstablishedReleases = nil }) // As in another directory.
+	isRollback, err := classifyReleaseChange(t.Context(), network, getStatuses(t, network), host.DefaultRelease)
+	require.NoError(t, err)
+	require.True(t, isRollback)
+}
