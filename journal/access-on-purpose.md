@@ -31,3 +31,6 @@ On six validators of both releases, with agents of both, three shared cores and 
 
 The memory of account changes is still not counted. At the default limits clients can make 6.4 million changes, or over 1.1 GB on each validator, so counting the
 worst case would refuse four validators on a host of 4 GB. A bound needs a new consensus limit, or the key table on disk.
+
+A backup of release 4 has no trace of the TLS setting: its manifest, genesis and blocks hold no URL and no credential. Assuming TLS would cut off the clients of every
+restored plain network, and demanding the flag would fail release 4's documented `restore`. So `restore` takes the setting from a later backup at the location, if there is one.

@@ -15,6 +15,6 @@ Models that tested release 4 found the first five, and the model that fixed them
 
 **Fix.** The setting has its own counter, which both the merge and the hosts check. `SwitchAPITLS` alone changes it, after the checks of `up`. `up` then compares each node's scheme. Agents fetch the signed policy from each other, and a command places no node on a host that cannot. A backup records the setting, and `up` gives it to new credentials. See [the design](../access-on-purpose.md).
 
-**Cost.** An agent starts its nodes up to 1 s later if the hosts that it asks are silent, and makes one request every 5 s. The policy and the manifest have new fields, which release 4 ignores. A backup of release 4 lacks the setting, so its restore under new credentials still needs `--api-tls`.
+**Cost.** An agent starts its nodes up to 1 s later if the hosts that it asks are silent, and makes one request every 5 s. The policy and the manifest have new fields, which release 4 ignores. A backup of release 4 lacks the setting, so its restore under new credentials needs `--api-tls`, unless a later backup at its location has the setting.
 
-**Tests.** `TestAccessSeeds`, `TestMergeKeepsTheLatestTLSSetting`, `TestSyncOfAnOutdatedOwnerKeepsTLS`, `TestOnlyAnOwnerWithTheStoppedNetworkSwitchesTLS`, `TestHostThatMissedChangesFetchesThemBeforeItsNodeServes`, `TestIssuedOperatorAddsNodesOnlyToCurrentHosts`, `TestRestoreOnOneMachineKeepsTLS` and `TestNewCredentialsAfterALostOperatorFileKeepTLS`.
+**Tests.** `TestAccessSeeds`, `TestMergeKeepsTheLatestTLSSetting`, `TestSyncOfAnOutdatedOwnerKeepsTLS`, `TestOnlyAnOwnerWithTheStoppedNetworkSwitchesTLS`, `TestHostThatMissedChangesFetchesThemBeforeItsNodeServes`, `TestIssuedOperatorAddsNodesOnlyToCurrentHosts`, `TestRestoreOnOneMachineKeepsTLS`, `TestBackupOfRelease4GetsTLSFromALaterBackup` and `TestNewCredentialsAfterALostOperatorFileKeepTLS`.

@@ -149,6 +149,10 @@ func loadChosenBackup(ctx context.Context, network *apply.Executor, bucket *obje
 	if err != nil {
 		return nil, nil, fmt.Errorf("the backup at height %d cannot be used: %w", chosen.height, err)
 	}
+	// The latest backup of the chain may have the setting that a backup of release 4 lacks. Its damage must not fail this restore.
+	if latest, err := readManifest(ctx, bucket, backups[len(backups)-1].key); err == nil {
+		c.UsesAPITLS = cmp.Or(c.UsesAPITLS, latest.UsesAPITLS)
+	}
 	if height == 0 {
 		if other, err := c.findUnrelatedBackup(ctx, backups); err != nil {
 			return nil, nil, err

@@ -143,11 +143,11 @@ func runAdditionToOutdatedHost(t *testing.T, restartsAgent bool) {
 	})
 }
 
-// restoreOnOneMachine replaces the network by its backup, after editManifest, and reports whether the API then requires TLS.
-func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string) bool {
+// restoreOnOneMachine replaces the network by its first backup, after editManifest, and reports whether the API then requires TLS.
+func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string, laterBackupCount int) bool {
 	location := filepath.Join(a.local.Root, "backup")
-	a.requireCommand(a.owners[0], "backup", location)
-	a.requireCommand(a.owners[0], "down", "--delete")
+	var first struct{ Height uint64 }
+	a.requireCommand(a.owners[0], "backup", location).decodeOutput(&first)
 	paths, err := filepath.Glob(filepath.Join(location, "manifests", "*"))
 	a.requireSuccess(err)
 	for _, path := range paths {
@@ -156,7 +156,12 @@ func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string) bool
 		editedPath := strings.Replace(path, chain.ComputeHash(encoded).String(), chain.ComputeHash(edited).String(), 1)
 		a.requireSuccess(errors.Join(err, os.Remove(path), os.WriteFile(editedPath, edited, 0o600)))
 	}
-	a.requireCommand(a.local, "restore", location, "--nodes=1")
+	for range laterBackupCount {
+		a.sleep(policySpreadTimeout)
+		a.requireCommand(a.owners[0], "backup", location)
+	}
+	a.requireCommand(a.owners[0], "down", "--delete")
+	a.requireCommand(a.local, "restore", location, "--nodes=1", fmt.Sprint("--height=", first.Height))
 	return slices.ContainsFunc(a.listRunningNodes(), func(running *nodeProcess) bool {
 		return a.getBalanceStatus(running, "https", "") == http.StatusUnauthorized
 	})
@@ -164,7 +169,19 @@ func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string) bool
 
 func TestRestoreOnOneMachineKeepsTLS(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		if !a.restoreOnOneMachine(strings.Clone) {
+		if !a.restoreOnOneMachine(strings.Clone, 0) {
+			a.fail("ACS4", "no node asks for a token over HTTPS")
+		}
+	})
+}
+
+func removeTLSSetting(manifest string) string {
+	return strings.Replace(manifest, `,"api_tls":true`, "", 1)
+}
+
+func TestBackupOfRelease4GetsTLSFromALaterBackup(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		if !a.restoreOnOneMachine(removeTLSSetting, 1) {
 			a.fail("ACS4", "no node asks for a token over HTTPS")
 		}
 	})
@@ -173,7 +190,7 @@ func TestRestoreOnOneMachineKeepsTLS(t *testing.T) {
 func TestRestoreOfABackupOfRelease4KeepsTLS(t *testing.T) {
 	var violation error
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		if !a.restoreOnOneMachine(strings.NewReplacer(`,"api_tls":true`, "").Replace) {
+		if !a.restoreOnOneMachine(removeTLSSetting, 0) {
 			violation = errors.New("no node asks for a token over HTTPS")
 		}
 	})
