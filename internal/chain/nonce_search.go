@@ -12,8 +12,8 @@ func ScanPayments(encodedBlock, outcomes []byte, visit func(index int, use Nonce
 	return scanPayments(encodedBlock, outcomes, nil, visit)
 }
 
-// scanPayments is ScanPayments for the transfers with key, or for all if that is nil. It decodes no other.
-func scanPayments(encodedBlock, outcomes []byte, key *NonceKey, visit func(index int, use NonceUse) bool) (Header, error) {
+// scanPayments is ScanPayments for the transfers whose encoded fields pass filter, or for all if that is nil. It decodes no other.
+func scanPayments(encodedBlock, outcomes []byte, filter func(fields []byte) bool, visit func(index int, use NonceUse) bool) (Header, error) {
 	header, _, err := DecodeHeader(encodedBlock)
 	if err != nil {
 		return header, err
@@ -39,7 +39,7 @@ func scanPayments(encodedBlock, outcomes []byte, key *NonceKey, visit func(index
 			return header, fmt.Errorf("transfer %d of block %d is truncated", index, header.Height)
 		}
 		prefix, fields := transactions[:fieldsOffset], transactions[fieldsOffset:]
-		if transactions = fields[TransferSize:]; key != nil && readNonceKey(fields) != *key {
+		if transactions = fields[TransferSize:]; filter != nil && !filter(fields) {
 			continue
 		}
 		use := NonceUse{Height: header.Height, Outcome: Outcome(outcome)}
@@ -55,7 +55,7 @@ func scanPayments(encodedBlock, outcomes []byte, key *NonceKey, visit func(index
 
 // FindEncodedNonceUse returns the use of key among the inputs of ScanPayments.
 func FindEncodedNonceUse(encodedBlock, outcomes []byte, key NonceKey) (use NonceUse, isFound bool, err error) {
-	_, err = scanPayments(encodedBlock, outcomes, &key, func(_ int, scanned NonceUse) bool {
+	_, err = scanPayments(encodedBlock, outcomes, func(fields []byte) bool { return readNonceKey(fields) == key }, func(_ int, scanned NonceUse) bool {
 		if isFound = scanned.Outcome.UsesNonce(); isFound {
 			use = scanned
 		}

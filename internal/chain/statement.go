@@ -1,6 +1,9 @@
 package chain
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // Location is the position of a transfer in the chain.
 type Location struct {
@@ -51,7 +54,11 @@ func (s *Statement) SkipTo(height uint64) {
 // AddEncodedBlock adds the entries of the block at Next.Height, given as for ScanPayments. After an error s is unchanged.
 func (s *Statement) AddEncodedBlock(encodedBlock, outcomes []byte) error {
 	entries, next := s.Entries, Location{Height: s.Next.Height + 1}
-	header, err := ScanPayments(encodedBlock, outcomes, func(index int, use NonceUse) bool {
+	// The encoded receiver of an opening is the opened account.
+	hasAccount := func(fields []byte) bool {
+		return binary.BigEndian.Uint32(fields) == s.Account || binary.BigEndian.Uint32(fields[4:]) == s.Account
+	}
+	header, err := scanPayments(encodedBlock, outcomes, hasAccount, func(index int, use NonceUse) bool {
 		if use.Payment.From != s.Account && use.GetReceiver() != s.Account || index < s.Next.Index {
 			return true
 		} else if len(entries) >= s.Limit {

@@ -18,6 +18,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -52,7 +53,7 @@ type Client struct {
 	replyTimes    replyTimeTable
 	verified      *verifiedUses
 	// digests has the digests of accepted blocks, by block ID.
-	digests       generationalMap[chain.Hash, chain.Hash]
+	digests       collections.GenerationalMap[chain.Hash, chain.Hash]
 	throttle      lookupThrottle
 	runLookupTurn TurnRunner
 	holderSearch  holderSearch
@@ -75,7 +76,7 @@ type peerFailure struct {
 func NewClient(network Network, history *history.History, runLookupTurn TurnRunner) *Client {
 	return &Client{
 		network: network, history: history, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
-		digests:  generationalMap[chain.Hash, chain.Hash]{generationSize: digestsPerGeneration},
+		digests:  collections.GenerationalMap[chain.Hash, chain.Hash]{GenerationWeight: digestsPerGeneration},
 		throttle: lookupThrottle{queue: semaphore.NewWeighted(1)}, runLookupTurn: runLookupTurn,
 		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
 		failures: map[chain.ValidatorID]peerFailure{}, holderSearch: holderSearch{slot: make(chan struct{}, 1)},

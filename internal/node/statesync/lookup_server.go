@@ -31,7 +31,7 @@ type lookupServer struct {
 
 func newLookupServer(stored *history.History, runTurn TurnRunner) *lookupServer {
 	s := &lookupServer{history: stored, runTurn: runTurn}
-	s.proofs.history, s.proofs.chunkHashes.generationSize = stored, chunkHashListsPerGeneration
+	s.proofs.history, s.proofs.chunkHashes.GenerationWeight = stored, chunkHashListsPerGeneration
 	return s
 }
 

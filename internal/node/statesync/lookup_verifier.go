@@ -192,7 +192,7 @@ func (c *Client) verifyProof(ctx context.Context, report NonceReport) (isProven 
 		return false, nil
 	}
 	generation, height := c.history.GetGeneration(), report.Use.Height
-	digest, hasDigest := c.digests.findValue(c.findKnownAncestorID(height))
+	digest, hasDigest := c.digests.FindValue(c.findKnownAncestorID(height))
 	if !hasDigest {
 		return false, nil
 	}

@@ -3,10 +3,10 @@ package statesync
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/storage/history"
 )
 
@@ -98,18 +98,18 @@ func (c *Client) RecordDigest(block chain.ExecutedBlock) {
 		}
 	}
 	encoder.finishChunk()
-	c.digests.storeValue(block.ID, chain.ComputeHash(encoder.hashes))
+	c.digests.StoreValue(block.ID, chain.ComputeHash(encoder.hashes), 1)
 }
 
 // proofBuilder builds proofs from a history.
 type proofBuilder struct {
 	history     *history.History
-	chunkHashes generationalMap[idCacheKey, []byte]
+	chunkHashes collections.GenerationalMap[idCacheKey, []byte]
 }
 
 func (b *proofBuilder) buildProof(use chain.NonceUse) (*useProof, error) {
 	key := idCacheKey{b.history.GetGeneration(), use.Height}
-	hashes, isCached := b.chunkHashes.findValue(key)
+	hashes, isCached := b.chunkHashes.FindValue(key)
 	proof, holdsUse := new(useProof), false
 	encoder := chunkEncoder{chunk: make([]byte, 0, usesPerChunk*encodedUseSize), hashes: hashes, skipsHashes: isCached}
 	finishChunk := func() {
@@ -129,31 +129,6 @@ func (b *proofBuilder) buildProof(use chain.NonceUse) (*useProof, error) {
 	}
 	finishChunk()
 	proof.ChunkHashes = encoder.hashes
-	b.chunkHashes.storeValue(key, proof.ChunkHashes)
+	b.chunkHashes.StoreValue(key, proof.ChunkHashes, 1)
 	return proof, nil
-}
-
-// generationalMap keeps the last one to two times generationSize values that were stored. It is safe for concurrent use.
-type generationalMap[Key comparable, Value any] struct {
-	generationSize    int
-	mutex             sync.Mutex
-	current, previous map[Key]Value
-}
-
-func (m *generationalMap[Key, Value]) findValue(key Key) (value Value, isFound bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if value, isFound = m.current[key]; !isFound {
-		value, isFound = m.previous[key]
-	}
-	return value, isFound
-}
-
-func (m *generationalMap[Key, Value]) storeValue(key Key, value Value) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.current == nil || len(m.current) >= m.generationSize {
-		m.current, m.previous = map[Key]Value{}, m.current
-	}
-	m.current[key] = value
 }

@@ -9,7 +9,7 @@ import (
 // cachedBlockCount blocks take about 12 MB at the default size limit, and cover about the time in which clients repeat a late transfer.
 const cachedBlockCount = 8
 
-// blockCache holds the encoded blocks that the latest look-ups of nonces have read. Under overload clients repeat
+// blockCache holds the encoded blocks that the latest look-ups of nonces and scans have read. Under overload clients repeat
 // thousands of transfers of the same few blocks.
 type blockCache struct {
 	mutex     sync.Mutex

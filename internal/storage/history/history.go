@@ -14,6 +14,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -30,6 +31,7 @@ import (
 // the segment is salvaged, which happens by itself and leaves a gap of the damaged blocks for Backfill.
 type History struct {
 	lookupCache    blockCache
+	accountSets    collections.GenerationalMap[storedBlockKey, []uint32]
 	lists          idLists
 	indexing       indexState
 	stores         storeSet

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
@@ -54,8 +55,9 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 		files: options.Files, directory: directory, snapshots: snapshots, quarantine: quarantine, retentionBytes: options.RetentionBytes,
 		segmentBytes: min(maxHistorySegmentBytes, options.RetentionBytes/minSegmentsInRetention),
 		writable:     map[direction]*segment{}, bytesUntilSync: drawSyncInterval(),
-		lists: idLists{files: options.Files, directory: directory},
-		wake:  make(chan struct{}, 1), stop: make(chan struct{}),
+		accountSets: collections.GenerationalMap[storedBlockKey, []uint32]{GenerationWeight: accountsPerGeneration},
+		lists:       idLists{files: options.Files, directory: directory},
+		wake:        make(chan struct{}, 1), stop: make(chan struct{}),
 	}
 	h.isArchive.Store(options.Archive)
 	h.prunedHeight.Store(max(options.MinBackfillHeight, 1) - 1)

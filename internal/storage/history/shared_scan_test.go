@@ -1,14 +1,12 @@
 package history_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 )
 
@@ -47,9 +45,41 @@ func TestFollowersOfIdleAccountsShareTheScanOfABlock(t *testing.T) {
 		require.NoError(t, a.ScanStatement(&page))
 		require.True(t, page.IsFinished())
 	}
-	var violation error
-	if readCount := files.readCount.Load(); readCount > followerCount/10 {
-		violation = fmt.Errorf("%d followers made %d reads of one block", followerCount, readCount)
+	require.LessOrEqual(t, files.readCount.Load(), int64(followerCount/10))
+}
+
+// The followers are further behind than the cache of blocks reaches.
+func TestLaggingFollowersOfIdleAccountsShareTheScans(t *testing.T) {
+	const followerCount, blockCount = 100, 30
+	a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, false)
+	files := readCountingFiles{a.options.Files, new(atomic.Int64)}
+	a.restart(func() { a.options.Files = files })
+	scanBlocks := func(account uint32) (entries []chain.StatementEntry) {
+		page := chain.Statement{Account: account, LastHeight: tieredHeight, Limit: 1000, Next: chain.Location{Height: tieredHeight - blockCount + 1}}
+		for !page.IsFinished() {
+			require.NoError(t, a.ScanStatement(&page))
+		}
+		return page.Entries
 	}
-	knownissue.ExpectFailure(t, "statement-streams-fall-behind", violation)
+	scanBlocks(tieredAccounts)
+	files.readCount.Store(0)
+	for index := range uint32(followerCount) {
+		require.Empty(t, scanBlocks(tieredAccounts+index))
+	}
+	require.LessOrEqual(t, files.readCount.Load(), int64(blockCount))
+
+	for account := range uint32(tieredAccounts) {
+		var expected, scanned []chain.Location
+		for _, block := range a.blocks[tieredHeight-blockCount+1:] {
+			for index, transfer := range block.Transfers {
+				if transfer.From == account || transfer.To == account {
+					expected = append(expected, chain.Location{Height: block.Height, Index: index})
+				}
+			}
+		}
+		for _, entry := range scanBlocks(account) {
+			scanned = append(scanned, entry.Location)
+		}
+		require.Equal(t, expected, scanned)
+	}
 }

@@ -93,20 +93,16 @@ func (h *History) IsScanShort(heights interval.Range) bool {
 
 // ScanStatement is ExtendStatement without the index: it reads each block. It stops where the index or a stub begins.
 func (h *History) ScanStatement(statement *chain.Statement) error {
-	buffer := payloadBuffers.Get().(*[]byte)
-	defer payloadBuffers.Put(buffer)
 	indexed := h.ListIndexedRanges()
 	for blockCount, size := 0, 0; blockCount < maxRunBlocks && size <= maxScanBytes && !statement.IsFinished(); blockCount++ {
 		if blockCount > 0 && (interval.Contains(indexed, statement.Next.Height) || h.IsOnlyInStores(statement.Next.Height)) {
 			break
 		}
-		var err error
-		if *buffer, err = h.appendCheckedPayload((*buffer)[:0], statement.Next.Height, 0); err != nil {
-			return err
-		} else if err := addPayload(statement, *buffer); err != nil {
+		scannedSize, err := h.scanNextBlock(statement)
+		if err != nil {
 			return err
 		}
-		size += len(*buffer)
+		size += scannedSize
 	}
 	return nil
 }
