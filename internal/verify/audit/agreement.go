@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -92,18 +93,35 @@ func (a *auditor) compareBlockID(node *auditedNode, height uint64, id string) {
 
 // compareStoredChains compares the data directories of the nodes that serve no reads. Such a node
 // may be stopped or paused, or may refuse to serve because its chain is a fork.
-func (a *auditor) compareStoredChains(ctx context.Context) {
+func (a *auditor) compareStoredChains(ctx context.Context) error {
 	nodes := slices.DeleteFunc(a.listNodes(), func(node *auditedNode) bool {
 		view := node.getView()
 		return node.forked || node.compared && view.isAnswering() && view.readUnixMs >= view.statusUnixMs
 	})
+	heads := make(map[*auditedNode]*observe.StoredHead, len(nodes))
+	for _, node := range nodes {
+		heads[node] = &observe.StoredHead{}
+	}
 	runConcurrently(nodes, func(node *auditedNode) {
 		ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 		defer cancel()
-		if head, err := a.network.ReadStoredHead(ctx, node.Node); err == nil && head.Height > 0 {
-			a.compareBlockID(node, head.Height, head.ID.String())
+		if head, err := a.network.ReadStoredHead(ctx, node.Node); err == nil {
+			*heads[node] = head
 		}
 	})
+	// A node that is catching up advances after the poll, so only a later poll is sure to cover its head.
+	if slices.ContainsFunc(nodes, func(node *auditedNode) bool { return heads[node].Height > a.reference.height }) {
+		if err := a.pollAllNodes(ctx); err != nil {
+			return err
+		}
+		a.compareNodes(ctx)
+	}
+	for _, node := range nodes {
+		if head := heads[node]; head.Height > 0 && !node.forked {
+			a.compareBlockID(node, head.Height, head.ID.String())
+		}
+	}
+	return nil
 }
 
 // compareAllChains is the last comparison. It retries while a node that should be up is uncompared,
@@ -114,7 +132,9 @@ func (a *auditor) compareAllChains(ctx context.Context) error {
 			return err
 		}
 		a.compareNodes(ctx)
-		a.compareStoredChains(ctx)
+		if err := a.compareStoredChains(ctx); err != nil {
+			return err
+		}
 		timeline, err := a.network.ReadEvents()
 		if err != nil {
 			return err

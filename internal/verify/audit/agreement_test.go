@@ -3,6 +3,7 @@ package audit
 import (
 	"math"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,6 +127,19 @@ func TestStoppedForkAheadOfNetworkFails(t *testing.T) {
 	n.runLocked(func() { n.appendBlock(n.nodes[:4]) })
 	auditor.comparisonTimeout = time.Millisecond
 	checkVerdict(t, runAuditor(t, auditor), agreement, finding.Fail, "n4 has forked: it had accepted height 100")
+}
+
+func TestStoredHeadThatAdvancedSinceThePollIsCompared(t *testing.T) {
+	n := newHealthyNetwork(t)
+	n.nodes[3].isDown = true
+	n.beforeStoredHead = func() { n.appendBlock(n.nodes) }
+	checkVerdict(t, n.runAudit(), agreement, finding.Pass, "5 of 5 nodes")
+
+	n.beforeStoredHead = func() {
+		n.appendBlock(n.nodes[3:4], newTransfer(0, 1, 1, 900, ""))
+		n.appendBlock(slices.Concat(n.nodes[:3], n.nodes[4:]))
+	}
+	checkVerdict(t, n.runAudit(), agreement, finding.Fail, "n3 has forked")
 }
 
 func TestUnreachableNode(t *testing.T) {

@@ -90,6 +90,8 @@ type fakeNetwork struct {
 	omitsAbandonedColumn bool
 	// hasUnloggedRepairs makes the nodes answer that the events leave paused or stopped.
 	hasUnloggedRepairs bool
+	// beforeStoredHead runs at the start of each ReadStoredHead.
+	beforeStoredHead func()
 }
 
 func newFakeNetwork(t testing.TB, nodeCount int) *fakeNetwork {
@@ -280,6 +282,9 @@ func (n *fakeNetwork) ReadStoredHead(_ context.Context, record inventory.Node) (
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	node := n.nodes[slices.IndexFunc(n.nodes, func(node *fakeNode) bool { return node.name == record.Name })]
+	if n.beforeStoredHead != nil {
+		n.beforeStoredHead()
+	}
 	if node.hasNoDisk {
 		return head, errors.New("the host does not answer")
 	}
