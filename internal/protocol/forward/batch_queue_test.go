@@ -154,10 +154,10 @@ func TestProposerStatesItsRoomAndRefusesOnlyFarBeyondIt(t *testing.T) {
 			break
 		}
 		takenCount += 512
-		require.EqualValues(t, max(sizeLimit-takenCount, 1), ack.RecentRoom)
+		require.EqualValues(t, max(2*sizeLimit-takenCount, 1), ack.RecentRoom)
 		require.EqualValues(t, sizeLimit/2, ack.OverdueRoom)
 	}
-	require.Equal(t, sizeLimit+8192, takenCount)
+	require.Equal(t, 2*sizeLimit+8192, takenCount)
 }
 
 func TestProposerHasNoRoomWhileItsQueueIsOld(t *testing.T) {

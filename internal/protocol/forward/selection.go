@@ -62,7 +62,9 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimi
 	f.sendPooled(true) // The other racers need what this one has collected.
 	f.refreshBatches(parent)
 	f.requeuePool(parent, func(route *mempool.Route) bool { return route.BatchID == 0 || !f.isProposer() }) // A backup that steps in has no copy of its batches.
-	q.limits = [classCount]int{sizeLimit, min(max(2*targetSize, sizeLimit/2), sizeLimit)}
+	// The room is two blocks, so that the next one is full even if the collectors hear of it a block interval late.
+	blockLimit := f.step.Parameters.BlockTransfers
+	q.limits = [classCount]int{min(2*sizeLimit, blockLimit), min(max(2*targetSize, sizeLimit/2), blockLimit)}
 
 	var entries []*mempool.Entry
 	var states []ledger.NonceState
@@ -80,7 +82,6 @@ func (f *Forwarder) SelectTransfers(parent *consensus.Node, targetSize, sizeLimi
 	}
 	// The batches leave an eighth of the block to the pool, and each of the two leaves room for one overdue batch.
 	var selected batchList
-	blockLimit := f.step.Parameters.BlockTransfers
 	recentLimit := min(sizeLimit, blockLimit-min(q.ready[overdueClass].transferCount, message.TransfersPerMessage))
 	takeLoose(recentLimit-min(q.ready[recentClass].transferCount, recentLimit-recentLimit/backlogDivisor), minOverdueCount)
 	q.ready[recentClass].moveTo(&selected, sizeLimit-len(entries), max(recentLimit-len(entries), min(message.TransfersPerMessage, blockLimit-len(entries))))

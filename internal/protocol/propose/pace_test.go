@@ -37,7 +37,7 @@ func TestPaceFollowsTheTimeToADecision(t *testing.T) {
 		{150 * time.Millisecond, 1000, 52, 8709},
 		{50 * time.Millisecond, 250, 50, chain.DefaultBlockTransfers},
 		{400 * time.Millisecond, 1000, 87, 3000},
-		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 7500 - chain.DefaultBlockTransfers},
+		{400 * time.Millisecond, chain.DefaultBlockTransfers, 50, 3000},
 		{1600 * time.Millisecond, 1000, 88, 921},
 	} {
 		v, p := newPacedProposer(t)

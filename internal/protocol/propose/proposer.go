@@ -50,6 +50,9 @@ type Proposer struct {
 	arrivals     arrivals
 	// Until suspendedUntil, the racers take turns.
 	suspendedUntil time.Duration
+	// average is that of the decisions up to averagedHeight, or zero.
+	average        decisionSample
+	averagedHeight uint64
 }
 
 // Parts are what a Proposer reads and draws on.
@@ -81,6 +84,7 @@ func (p *Proposer) ownsChildOf(parent *consensus.Node) bool {
 
 // Step proposes if this node's turn has come.
 func (p *Proposer) Step() {
+	p.updateAverage()
 	p.watchProposer()
 	roles, tip := p.peers.GetRoles(), p.chain.GetTip()
 	if peers.IsOnStandby(roles) {

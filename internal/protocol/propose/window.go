@@ -15,7 +15,7 @@ const (
 	// The cap on transfers is twice the estimated window, from minUndecidedTransfers to maxFullBlocks full blocks.
 	maxUndecidedBlocks                   = 16
 	minUndecidedTransfers, maxFullBlocks = 3 * minSizeLimit / 2, 4
-	// A block has room for one window of recent transfers, and for minSizeLimit however slow decisions are.
+	// A block has room for minSizeLimit recent transfers however slow decisions are.
 	minSizeLimit = 4096
 	// The window of undecided transfers is estimated from one of at least minWindow.
 	minWindow = 1024
@@ -28,7 +28,36 @@ const (
 	// minDrainShare of the machines have FullLoad. The factor falls to 1 as that share rises to maxDrainShare, near the median machine.
 	drainFactor, deepDrainFactor = 1.5, 2.0
 	minDrainShare, maxDrainShare = 0.2, 0.45
+	// sampleWeight is the weight of one decision in the average.
+	sampleWeight = 0.2
 )
+
+// decisionSample is the number of undecided transfers that a block met, and the seconds that its decision took.
+type decisionSample struct{ undecidedCount, seconds float64 }
+
+// updateAverage adds each new decision to the average. A stall clears it.
+func (p *Proposer) updateAverage() {
+	if height := p.chain.GetRoot().Height; height != p.averagedHeight {
+		p.average, p.averagedHeight = p.getAverage(), height
+	}
+	if !p.isDecisionTimeKnown() {
+		p.average = decisionSample{}
+	}
+}
+
+// getAverage returns the geometric moving average of the decisions, with the pending one. The times of consecutive ones differ by a factor of two.
+func (p *Proposer) getAverage() decisionSample {
+	latest := decisionSample{float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), max(p.chain.GetDecisionTime(), time.Millisecond).Seconds()}
+	if p.average == (decisionSample{}) {
+		return latest
+	}
+	addSample := func(average, sample float64) float64 { return average * math.Pow(sample/average, sampleWeight) }
+	return decisionSample{addSample(p.average.undecidedCount, latest.undecidedCount), addSample(p.average.seconds, latest.seconds)}
+}
+
+func (p *Proposer) isDecisionTimeKnown() bool {
+	return max(p.chain.GetDecisionTime(), time.Millisecond) <= p.peers.GetQuorumTime()
+}
 
 func (p *Proposer) countUndecidedTransfers() (count int) {
 	for _, node := range p.chain.ListPreferred() {
@@ -41,23 +70,28 @@ func (p *Proposer) countUndecidedTransfers() (count int) {
 // for a proposer that knows of fewer decisions.
 func (p *Proposer) isChainFull(rank int) bool {
 	transferCount, maxCount := p.countUndecidedTransfers(), maxUndecidedBlocks
-	maxTransferCount := 2 * minUndecidedTransfers
-	if window, isKnown := p.estimateWindow(); isKnown {
-		maxTransferCount = min(max(2*window, p.estimateBacklogWindow(), minUndecidedTransfers), p.getMaxWindow())
-	}
 	if p.isRacing() {
 		maxCount /= 4
 	}
 	if rank > 0 {
-		maxCount, maxTransferCount = maxCount-1, minSizeLimit
+		maxCount--
 	}
-	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || transferCount >= maxTransferCount
+	isOverWindow := transferCount >= minSizeLimit && (rank > 0 || transferCount >= p.getMaxUndecidedTransfers())
+	return p.chain.GetTip().Height >= p.chain.GetHorizon() || len(p.chain.ListPreferred()) >= maxCount || isOverWindow
+}
+
+func (p *Proposer) getMaxUndecidedTransfers() int {
+	window, isKnown := p.estimateWindow()
+	if !isKnown {
+		return 2 * minUndecidedTransfers
+	}
+	return min(max(2*window, p.estimateBacklogWindow(), minUndecidedTransfers), p.getMaxWindow())
 }
 
 // estimateWindow returns the number of undecided transfers at which a block is decided in the target
 // time. It is unknown after a stall.
 //
-// It is scaled from the window that the timed block met, so the signal's lag does not compound. Only part
+// It is scaled from the window that the timed blocks met, so the signal's lag does not compound. Only part
 // of a decision's time grows with the window, hence the exponent.
 func (p *Proposer) estimateWindow() (window int, isKnown bool) {
 	ratio, isKnown := p.getTimeRatio()
@@ -90,26 +124,30 @@ func (p *Proposer) estimateBacklogWindow() int {
 
 // getTimeRatio returns the target time of a decision over the measured one.
 func (p *Proposer) getTimeRatio() (ratio float64, isKnown bool) {
-	decisionTime, targetTime := max(p.chain.GetDecisionTime(), time.Millisecond), proposer.GetTargetDecisionTime(p.step.Parameters)
+	targetTime := proposer.GetTargetDecisionTime(p.step.Parameters)
 	if p.peers.GetSpan().Size >= deepRosterSize {
 		targetTime += p.step.Timing.DeepRelayTime
 	}
-	return float64(targetTime) / float64(decisionTime), decisionTime <= p.peers.GetQuorumTime()
+	return targetTime.Seconds() / p.getAverage().seconds, p.isDecisionTimeKnown()
 }
 
-// scaleWindow returns scale times the window that the last decided block met.
+// scaleWindow returns scale times the window that the last decided blocks met.
 func (p *Proposer) scaleWindow(scale float64) int {
-	return int(min(scale*float64(max(p.chain.GetRoot().GetHeader().UndecidedTransfers, minWindow)), float64(p.getMaxWindow())))
+	return int(min(scale*p.getAverage().undecidedCount, float64(p.getMaxWindow())))
 }
 
 func (p *Proposer) getMaxWindow() int {
 	return maxFullBlocks * max(p.step.Parameters.BlockTransfers, minSizeLimit)
 }
 
+// getBlockShare divides window evenly between the undecided blocks and the next one. A block that took whatever is free
+// would follow each decision's noise, and a large one delays all that queue behind it in the relay and in the verifiers.
+func (p *Proposer) getBlockShare(window int) int { return window / (len(p.chain.ListPreferred()) + 1) }
+
 // getSizeLimit returns the size up to which recent transfers may fill the next block.
 func (p *Proposer) getSizeLimit() int {
 	window, _ := p.estimateWindow()
-	return min(max(window, minSizeLimit), p.step.Parameters.BlockTransfers)
+	return min(max(min(window/2, p.getBlockShare(p.getMaxUndecidedTransfers())), minSizeLimit), p.step.Parameters.BlockTransfers)
 }
 
 // getTargetSize returns the size up to which a backlog may fill the next block.
@@ -119,5 +157,5 @@ func (p *Proposer) getTargetSize() int {
 	if p.peers.GetQuorumTime() < p.step.Timing.CatchUpTime {
 		maxSize = min(maxSize, minSizeLimit/3)
 	}
-	return min(window-p.countUndecidedTransfers(), window*2/5, maxSize)
+	return min(p.getBlockShare(window), window*2/5, maxSize)
 }

@@ -34,3 +34,31 @@ func TestBacklogWindowFollowsTheMedianMachine(t *testing.T) {
 		require.Equal(t, test.expectedWindow, New(v.Context, Parts{Chain: v.Chain, Peers: v.Peers}).estimateBacklogWindow(), "%+v", test)
 	}
 }
+
+func TestBlocksShareTheWindowEvenly(t *testing.T) {
+	for blockCount, expectedSizes := range map[int][2]int{1: {12_000, 15_000}, 3: {7500, 15_000}, 5: {5000, 10_000}} {
+		v, p := newPacedProposer(t)
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 20_000})}))
+		for range blockCount {
+			v.AttachBlock(v.BuildBlock(v.Chain.GetTip(), chain.Header{}))
+		}
+		v.PassTime(400*time.Millisecond, 9)
+		require.Equal(t, expectedSizes, [2]int{p.getTargetSize(), p.getSizeLimit()}, "with %d undecided blocks", blockCount)
+	}
+}
+
+func TestOneSlowDecisionChangesTheWindowLittle(t *testing.T) {
+	v, p := newPacedProposer(t)
+	estimateAfter := func(decisionTime time.Duration) int {
+		block := v.BuildBlock(v.Chain.GetRoot(), chain.Header{UndecidedTransfers: 20_000})
+		v.AttachBlock(block)
+		v.PassTime(decisionTime, 9)
+		window, _ := p.estimateWindow()
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{block}))
+		return window
+	}
+	p.average, p.averagedHeight = decisionSample{undecidedCount: 20_000, seconds: 0.4}, 1
+	estimateAfter(0)
+	require.Equal(t, 30_000, estimateAfter(400*time.Millisecond))
+	require.InDelta(t, 26_000, estimateAfter(800*time.Millisecond), 1000, "by itself, that decision gives 15,000")
+}
