@@ -22,12 +22,14 @@ const (
 	windowTime, rateTime = 1200 * time.Millisecond, 3 * time.Second
 	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
 	minCongestingCount = 1024
+	// A backlog counts for backlogMemory, since one block may lack the flag while the backlog waits at the collectors.
+	backlogMemory = time.Second
 	// Once blocks have been full for overloadTime, overdue transfers count against new ones too. The
 	// end of a stall fills them for less.
 	overloadTime = 3 * time.Second
 	// For a transfer that can wait, the least windows of all validators add up to maxIdleWindows, if each is at least
 	// minIdleNodeWindow. At minNodeWindow, 2,000 validators would take ten seconds of work.
-	maxIdleWindows, minIdleNodeWindow = 49152, 24
+	maxIdleWindows, minIdleNodeWindow = minNetworkWindow, 24
 )
 
 // admission counts the pending transfers, as they were at countedAt and have been added since.
@@ -36,6 +38,8 @@ type admission struct {
 	countedAt   time.Duration
 	// hadRoomAt is the last submission that found the node below its window.
 	hadRoomAt time.Duration
+	// From limitedSince to limitedAt, the window has applied to a submission at least once in each overloadTime.
+	limitedSince, limitedAt time.Duration
 	// fullTime rises with each block that has no room for every recent transfer, and falls with each other one.
 	fullTime time.Duration
 	isFull   bool
@@ -111,7 +115,12 @@ func (f *Forwarder) isCongested() bool {
 	if tip.GetHeader().UndecidedTransfers >= minCongestingCount {
 		delay = max(delay, f.chain.GetDecisionTime()/2) // The proposer leaves a backlog before decisions get that slow.
 	}
-	return tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
+	return f.hadBacklog(backlogMemory) || tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
+}
+
+// hadBacklog reports whether a block that arrived within duration has left transfers out.
+func (f *Forwarder) hadBacklog(duration time.Duration) bool {
+	return f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < duration
 }
 
 // isSlow reports whether blocks have no room for all recent transfers, or many are decided slowly.
@@ -164,15 +173,21 @@ func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 		count-f.countWaiting(&f.pending).byAccount[account] >= accountWindow {
 		return false
 	}
-	if hasRoom || !f.isCongested() {
+	// Clients with a backlog fill any room at once, so a window that keeps the blocks from having one must stay in force.
+	wasLimited := a.limitedAt != 0 && now-a.limitedAt < overloadTime
+	if hasRoom || (isRecent || !wasLimited) && !f.isCongested() {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true
+	}
+	if a.limitedAt = now; !wasLimited || !f.peers.HasQuorum() {
+		a.limitedSince = now
 	}
 	if a.countedAt == 0 || now-a.countedAt > waitingCountInterval {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, now
 		for entry := range f.pending.All() {
 			if f.pending.waitingCounts.byAccount[entry.From] == 0 || !f.isStillBarred(entry) && !f.isAwaitingNonces(entry) {
-				a.add(entry.From, !entry.IsOverdue(now))
+				// One that was admitted as recent under this window keeps its room, or the queue would grow by a window in each OverdueAge.
+				a.add(entry.From, !entry.IsOverdue(now) || entry.AddedAt >= a.limitedSince && !entry.IsOverdue(entry.AddedAt))
 			}
 		}
 	}

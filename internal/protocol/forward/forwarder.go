@@ -191,7 +191,10 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 func (f *Forwarder) noteProposed(node *consensus.Node) {
 	for i := 0; f.pending.Len() > 0 && i < len(node.Block.Transfers); i++ {
 		for entry := range f.pending.Find(node.Block.Transfers[i].NonceKey()) {
-			if f.chain.MarkUrgent(node.Height); !entry.Route.IsProposed {
+			if !entry.IsOverdue(f.step.Now) || !f.isOverloaded() {
+				f.chain.MarkUrgent(node.Height)
+			}
+			if !entry.Route.IsProposed {
 				entry.Route.IsProposed = true
 				f.step.RecordStage(step.StagePropose, entry.AddedAt)
 			}

@@ -69,15 +69,19 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 
 // isQueuedAtCollector reports whether a client's transfer may be slow only because a backlog keeps every collector busy.
 func (f *Forwarder) isQueuedAtCollector(l *link, entry *mempool.Entry) bool {
-	hasBacklog := f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < mempool.OverdueAge
-	return l == &f.pending && hasBacklog && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
+	return l == &f.pending && f.hadBacklog(mempool.OverdueAge) && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
+}
+
+// isOverloaded reports whether the network has both a backlog and no spare CPU. An overdue transfer then
+// causes no work that only saves time: no early resend, and no further queries.
+func (f *Forwarder) isOverloaded() bool {
+	return f.hadBacklog(maxInclusionTimeout) && f.peers.IsSaturated()
 }
 
 // isQueuedInOverload reports whether an overdue entry may be missing only because saturated machines pass it on, or
 // its block to this node, late. A second copy would add to the blocks.
 func (f *Forwarder) isQueuedInOverload(entry *mempool.Entry) bool {
-	hasBacklog := f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < maxInclusionTimeout
-	return hasBacklog && f.peers.IsSaturated() && entry.IsOverdue(f.step.Now) && f.step.Now-entry.Route.SentAt < maxInclusionTimeout
+	return f.isOverloaded() && entry.IsOverdue(f.step.Now) && f.step.Now-entry.Route.SentAt < maxInclusionTimeout
 }
 
 // checkEntries acts on the taken transfers that should be in a block by now.

@@ -239,6 +239,9 @@ func (f *Forwarder) sendPacket(l *link, batch message.Transfers, entries []*memp
 	if isStreamed {
 		timeout *= 2 // A congestion window may have to grow first.
 	}
+	if class == overdueClass && f.isOverloaded() {
+		timeout = max(timeout, mempool.OverdueAge)
+	}
 	f.sendBatch(to, batch)
 	f.sendCopies(batch, others, to)
 	l.unacked, l.sentAt = append(l.unacked, packet{to, batch.Stamp, now + timeout, entries, isStreamed, class}), now

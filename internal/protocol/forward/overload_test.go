@@ -1,6 +1,8 @@
 package forward_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/protocol/forward"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/mempool"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
@@ -273,4 +276,50 @@ func TestBacklogFillsABlockUpToItsTargetSize(t *testing.T) {
 		}
 		require.Len(t, selection.Loose, expectedSize)
 	}
+}
+
+func TestWindowOutlastsBlocksWithoutABacklog(t *testing.T) {
+	h := newHolder(parttest.New(t, 300))
+	h.PassTime(time.Second, 300)
+	h.extendChain(t, chain.FlagBacklog)
+	h.extendChain(t, 0)
+	require.InDelta(t, 192, h.submit(2000, 50, 0), 10, "the previous block had a backlog")
+	for range 20 {
+		h.PassTime(300*time.Millisecond, 300)
+		h.extendChain(t, 0)
+		require.Zero(t, h.submit(500, 50, overdueAge), "the clients still have theirs")
+	}
+	h.PassTime(4*time.Second, 300)
+	h.extendChain(t, 0)
+	require.Equal(t, 500, h.submit(500, 50, overdueAge))
+}
+
+// saturate publishes liveness.FullLoad for the first count validators.
+func (h *holder) saturate(count int) {
+	heartbeat := binary.BigEndian.AppendUint16(nil, 200*liveness.BeatIncrement+uint16(liveness.FullLoad))
+	h.Peers.MergeHeartbeats(append([]byte{0, 0}, bytes.Repeat(heartbeat, count)...))
+	h.Peers.SetOwnLoad(liveness.FullLoad)
+}
+
+func TestOverloadedNetworkResendsNoOverduePacketEarly(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		h := newHolder(parttest.New(t, 9))
+		if h.PassTime(time.Second, 9); isSaturated {
+			h.saturate(9)
+		}
+		h.extendChain(t, chain.FlagBacklog)
+		h.receive(10, overdueAge)
+		sentCount := countTransfers(h.run(time.Second, func(sentBatch, *message.Ack) bool { return false }))
+		require.Equal(t, isSaturated, sentCount == 10, "%d were sent", sentCount)
+	}
+}
+
+func TestTransfersThatTurnOverdueKeepTheirRoom(t *testing.T) {
+	h, takenCount := newHolder(parttest.New(t, 300)), 0
+	for range 20 {
+		h.PassTime(300*time.Millisecond, 300)
+		h.extendChain(t, chain.FlagBacklog)
+		takenCount += h.submit(500, 50, 0)
+	}
+	require.InDelta(t, 192, takenCount, 20)
 }
