@@ -32,13 +32,13 @@ These machines were poor: the hypervisor took over 30% from a tenth of them. Tim
 Each machine's `/proc` was read once a second. The rate's limit is the time of one signature check on each machine (2.1 µs) and four executions (0.5 µs each) in the 65% of a core that the fixed work leaves, or about 160,000/s.
 
 **Why the last ones were last.** They were slower machines, and had no more work than others. Six or seven machines were saturated even at 5,000/s, with the same user time as the rest, and stayed 3 to 10 s behind.
-A few others received late without being busy, and two of them added 15 ms to the mean lock by relaying.
+I first blamed a few idle relays too, to which `explain` charged 15 ms. That was a proposer's clock, which was 55 ms behind: the same delay showed on the first hop of its empty blocks.
 
 **What follows.**
 
 - At 30,000/s the machines are busy, and signatures are 52% of a validator's profile. So one check on each machine comes first.
 - Without signatures, release 4's profile at 40,000/s has execution at 20%, system calls at 14%, the history's append at 9%, the log at 9% and SHA-256 at 8%. Those are next.
-- Release 4 fails at 40,000/s with the median machine 42% idle. There the slow machines decide: the way to a late lock spends 199 of 297 ms in `receive`, mostly at relays.
+- Release 4 fails at 40,000/s with the median machine 42% idle. There the slow machines decide. The way to a late lock spends 199 of 297 ms in `receive`, of which about 55 ms are that clock's error.
 - At 5,000/s the machines mostly wait. Of 261 ms, 114 pass before the block, and about 60 after the 90th percentile of the locks.
 - The audit left P2 `unchecked` in four of six runs, because a node that was catching up had passed the last block that the audit had read.
 
