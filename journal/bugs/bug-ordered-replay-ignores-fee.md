@@ -8,6 +8,6 @@ Found by a model that tested rehearsals on real processes.
 
 **Fix.** Once a node reports a rule version above 2, a row waits for all earlier rows from or to its sender, and from its receiver. A row that only fees could fund is a barrier for all rows, and so are its account's later rows if it is accepted.
 
-**Cost.** One sender's rows then go one at a time, and each expected overdraft costs about two latencies. One case stays open: the account that collects the fees is unknown, so its row is sent early if the trace's amounts fund it but not its own fee. Only a fully serial replay, or the rules as an input, would cover that.
+**Cost.** One sender's rows then go one at a time, and each expected overdraft costs about two latencies. [A later fix](bug-ordered-replay-misses-fee-income.md) covers the account that collects the fees.
 
-**Test.** `TestGateGivesSequentialOutcomesInAnyOrder`, which now draws a fee. `TestGateHoldsARowOfTheFeeAccountThatOnlyItsOwnFeeLeavesUnfunded` is the expected failure.
+**Test.** `TestGateGivesSequentialOutcomesInAnyOrder`, which now draws a fee.

@@ -14,8 +14,8 @@ import (
 //   - A credit waits for its receiver's earlier rows that are expected to lack funds.
 //
 // Under the operator's own rule version, which may charge any fee, no outcome is known in advance. A row then waits for
-// all earlier rows from or to its sender, and for those from its receiver. Every row also pays the unknown account that
-// collects the fees. So a row that may spend them is a barrier: it follows all earlier rows, and precedes all later ones.
+// all earlier rows from or to its sender, and for those from its receiver. Every row also pays the account that collects the
+// fees. So a row that may spend them, or that feeSearch needs, is a barrier: it follows all earlier rows, and precedes all later ones.
 //
 // An account's rows are sent in order. Every dependency is on an earlier row, so the earliest
 // unanswered row is never held.
@@ -29,6 +29,7 @@ type dependencyGate struct {
 	send        func(*trackedRow)
 	// rows has all rows from the earliest unanswered one, and barriers those of them for which isBarrier holds.
 	rows, barriers []*trackedRow
+	fees           *feeSearch
 	// hasSpentMore has the accounts that have paid a row which the trace's own amounts do not fund.
 	hasSpentMore map[uint32]bool
 }
@@ -39,8 +40,8 @@ type accountRows struct {
 	unsent, debits, incoming, credits, unfunded []*trackedRow
 }
 
-func newDependencyGate(balances []uint64, hasOwnRules func() bool, send func(*trackedRow)) *dependencyGate {
-	return &dependencyGate{available: slices.Clone(balances), accounts: map[uint32]*accountRows{}, hasOwnRules: hasOwnRules, send: send, hasSpentMore: map[uint32]bool{}}
+func newDependencyGate(balances []uint64, hasOwnRules func() bool, fees *feeSearch, send func(*trackedRow)) *dependencyGate {
+	return &dependencyGate{available: slices.Clone(balances), accounts: map[uint32]*accountRows{}, hasOwnRules: hasOwnRules, fees: fees, send: send, hasSpentMore: map[uint32]bool{}}
 }
 
 func (g *dependencyGate) getRows(account uint32) *accountRows {
@@ -71,8 +72,12 @@ func (g *dependencyGate) endRow(row *trackedRow) {
 	if row.Expected.Outcome == results.ExpectAccepted && row.Status == results.Accepted {
 		g.available[row.To] += row.Amount
 	}
+	wasBarrier := g.hasOwnRules() && g.isBarrier(row)
+	hasChanged := g.fees.addRow(row, wasBarrier && g.rows[0] == row)
 	if row.Expected.Outcome == results.ExpectInsufficientFunds && row.Status == results.Accepted && !g.hasSpentMore[row.From] && g.hasOwnRules() {
-		g.hasSpentMore[row.From] = true
+		g.hasSpentMore[row.From], hasChanged = true, true
+	}
+	if hasChanged {
 		g.barriers = slices.DeleteFunc(slices.Clone(g.rows), func(other *trackedRow) bool { return !g.isBarrier(other) })
 	}
 	g.rows, g.barriers = skipEndedRows(g.rows), skipEndedRows(g.barriers)
@@ -85,7 +90,7 @@ func (g *dependencyGate) endRow(row *trackedRow) {
 	} else if rows != nil && row.Expected.Outcome == results.ExpectInsufficientFunds {
 		g.sendRowsBefore(rows.credits, rows.unfunded)
 	}
-	if g.hasOwnRules() && g.isBarrier(row) {
+	if wasBarrier {
 		g.sendRowsBefore(g.rows, g.barriers)
 	} else if len(g.rows) > 0 {
 		g.sendReadyRows(g.rows[0].From)
@@ -93,7 +98,7 @@ func (g *dependencyGate) endRow(row *trackedRow) {
 }
 
 func (g *dependencyGate) isBarrier(row *trackedRow) bool {
-	return row.Expected.Outcome == results.ExpectInsufficientFunds || g.hasSpentMore[row.From]
+	return row.Expected.Outcome == results.ExpectInsufficientFunds || g.hasSpentMore[row.From] || g.fees.mustRunAlone(row)
 }
 
 // sendRowsBefore sends the ready rows of the senders of rows, up to the first of blockers.

@@ -65,7 +65,7 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 		if r.start.hasUnknownBalances {
 			funds = make([]uint64, len(funds))
 		}
-		r.tracker.gate = newDependencyGate(funds, r.ledger.HasSeenOwnRules, r.sendGatedRow)
+		r.tracker.gate = newDependencyGate(funds, r.ledger.HasSeenOwnRules, r.newFeeSearch(ctx), r.sendGatedRow)
 	}
 	if err := r.connectGenerators(ctx); err != nil {
 		return nil, err

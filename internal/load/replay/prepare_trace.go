@@ -45,6 +45,9 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.options.Ordered {
+		r.currentAccounts = ledgerclient.AccountTable{Balances: slices.Clone(current.Balances), NextNonces: current.NextNonces}
+	}
 	table, maxRowCount := current, source.RowCount
 	if r.isResumed() {
 		table, maxRowCount = r.manifest.buildAccountTable(accounts), r.manifest.countRows()

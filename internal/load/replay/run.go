@@ -42,6 +42,8 @@ const (
 // run is the state of one call of Run. One goroutine uses it.
 type run struct {
 	usedForms usedForms
+	// currentAccounts has the accounts of an ordered replay at startHeight.
+	currentAccounts ledgerclient.AccountTable
 
 	network ledgerclient.Network
 	ledger  *ledgerclient.Client
