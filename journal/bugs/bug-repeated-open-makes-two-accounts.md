@@ -8,6 +8,6 @@ Found by a model that tested the clients on real processes.
 
 **Fix.** The abandoned nonce of a single transfer is always closed. The search for an earlier change now follows each choice of a nonce, so a concurrent opening is either found or competes for it.
 
-**Cost.** Closing that nonce opens the gap that the transfer would have opened. Another directory does not know the nonce: if it repeats the command after the load, while the first opening is still pending, both can be accepted. The printed `--nonce` and `--reference` are safe from any directory.
+**Cost.** Closing that nonce opens the gap that the transfer would have opened. [A later fix](bug-opening-repeated-in-another-directory.md) covers other directories.
 
 **Test.** `TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount`.

@@ -41,7 +41,7 @@ const (
 	// These match what any release writes to its subdirectories. All other files there are the user's.
 	nodeEntryPattern     = `(n|` + announcementPrefix + `)[0-9]+|` + stopFileName + `|` + downFileName
 	snapshotEntryPattern = `[0-9a-f]{64}`
-	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays|registry|claimed-names)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
+	genesisEntryPattern  = `genesis\.json|accounts\.bin(\.tmp)?|(customer-accounts|restoration|unfinished-replays|pending-openings|registry|claimed-names)\.json|marks|download\.lock|reserved-epoch\.json(\.lock)?|generate\.(lock|tmp|snapshot\.tmp.*)`
 
 	loopbackHost = "127.0.0.1"
 )

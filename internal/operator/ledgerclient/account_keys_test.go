@@ -2,7 +2,9 @@ package ledgerclient
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -13,17 +15,49 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api/apitest"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
+// taskAgent runs the tasks of an agent in this process.
+type taskAgent struct {
+	host.Host
+	local     *host.Local
+	leaseTask host.AnyTask
+}
+
+func (a taskAgent) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+	if task.GetName() == leaseTaskName {
+		task = a.leaseTask
+	}
+	return a.local.RunTask(ctx, task, request)
+}
+
+// agentNetwork is a Network with one host.
+type agentNetwork struct {
+	Network
+	agent host.Host
+}
+
+func (n agentNetwork) ConnectHost(string) (host.Host, error) { return n.agent, nil }
+
+func (agentNetwork) ListHosts() ([]inventory.HostRecord, error) {
+	return []inventory.HostRecord{{Address: "agent", Site: "east"}}, nil
+}
+
 // The first opening has a nonce beside those of the load, and reaches the network only after its repetition.
 func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"during", "after", "in another directory"} {
+	for _, name := range []string{"during", "after", "in another directory", "without an agent"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, ledger := startNetwork(t)
+			agent := taskAgent{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), leaseTask: NewLeaseTask()}
+			if name == "in another directory" {
+				ledger.network = agentNetwork{network, agent}
+			}
 			network.AcceptBlocksEvery(10 * time.Millisecond)
 			load, err := ledger.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
 			require.NoError(t, err)
@@ -35,6 +69,8 @@ func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 			first := opening
 			first.Nonce, err = interrupted.chooseNonce(t.Context(), opening.From)
 			require.NoError(t, err)
+			_, err = ledger.updatePendingOpenings(t.Context(), first)
+			require.NoError(t, err)
 			require.NoError(t, interrupted.AddPending([]chain.Payment{first}))
 			require.NoError(t, interrupted.Release())
 			_, err = ledger.submitPayment(t.Context(), chain.Payment{From: 1, To: 1}) // A row of the load.
@@ -44,26 +80,55 @@ func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 				releaseLoad()
 			}
 			if name == "in another directory" {
+				ledger, err = New(agentNetwork{&testNetwork{Network: network.Network, directory: t.TempDir()}, agent})
+			} else if name == "without an agent" {
 				ledger, err = New(&testNetwork{Network: network.Network, directory: t.TempDir()})
-				require.NoError(t, err)
 			}
+			require.NoError(t, err)
 			repeated, err := ledger.SendNewPayment(t.Context(), opening)
 			require.NoError(t, err)
 			require.EqualValues(t, apitest.AccountCount, repeated.Account)
 			delayed, err := ledger.submitPayment(t.Context(), first)
 			require.NoError(t, err)
-			var violation error
-			if delayed.Reason != client.ReasonNonceConflict {
-				violation = fmt.Errorf("the first opening is %s too", delayed.Status)
+			if name == "without an agent" {
+				var violation error
+				if delayed.Reason != client.ReasonNonceConflict {
+					violation = fmt.Errorf("the first opening is %s too", delayed.Status)
+				}
+				knownissue.ExpectFailure(t, "repeated-opening-without-agents", violation)
+				return
 			}
-			if name == "in another directory" {
-				knownissue.ExpectFailure(t, "repeated-opening-from-another-directory", violation)
-			} else {
-				require.NoError(t, violation)
-				requireBalance(t, ledger, opening.From, apitest.OpeningBalance-opening.Amount)
-			}
+			require.Equal(t, client.ReasonNonceConflict, delayed.Reason)
+			requireBalance(t, ledger, opening.From, apitest.OpeningBalance-opening.Amount)
 		})
 	}
+}
+
+func TestAgentStoresAnOpeningOnlyWhileItIsUndecided(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t)
+	ledger.network = agentNetwork{network, taskAgent{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), leaseTask: NewLeaseTask()}}
+	opening := chain.Payment(client.NewOpening(1, client.GetPublicKey(network.GetKey(50)), 7, 0))
+	listNonces := func() []uint64 {
+		nonces, err := ledger.updatePendingOpenings(t.Context(), opening, math.MaxUint64)
+		require.NoError(t, err)
+		return nonces
+	}
+	var command errgroup.Group
+	ctx, interrupt := context.WithCancel(t.Context())
+	command.Go(func() error {
+		_, err := ledger.SendNewPayment(ctx, opening)
+		return err
+	})
+	network.Nodes[0].WaitForPending(t, 1)
+	interrupt()
+	require.NoError(t, command.Wait())
+	require.Equal(t, []uint64{0}, listNonces())
+
+	network.AcceptBlocksEvery(10 * time.Millisecond)
+	_, err := ledger.SendNewPayment(t.Context(), opening)
+	require.NoError(t, err)
+	require.Empty(t, listNonces())
 }
 
 // The first command is interrupted while a node holds its opening, and the repetition begins before that one is decided.

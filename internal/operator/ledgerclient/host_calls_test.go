@@ -12,7 +12,6 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
-	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
 )
@@ -40,24 +39,13 @@ func (a *slowAgent) RunTask(ctx context.Context, _ host.AnyTask, request json.Ra
 	return new(host.Local).RunTask(ctx, *a.task.Load(), request)
 }
 
-type slowAgentNetwork struct {
-	Network
-	agent *slowAgent
-}
-
-func (n slowAgentNetwork) ConnectHost(string) (host.Host, error) { return n.agent, nil }
-
-func (slowAgentNetwork) ListHosts() ([]inventory.HostRecord, error) {
-	return []inventory.HostRecord{{Address: "agent", Site: "east"}}, nil
-}
-
 // acquireLease leases count accounts, of which no two are adjacent, until the test ends. Each takes 7 bytes.
 func (a *slowAgent) acquireLease(t *testing.T, count uint32) (*Lease, error) {
 	var accounts accountset.Set
 	for index := range count {
 		accounts = append(accounts, accountset.Range{First: 100_000 + 2*index, Last: 100_000 + 2*index})
 	}
-	lease := (&Client{Genesis: &chain.Genesis{}, network: slowAgentNetwork{agent: a}}).newLease("replay", leaseRecord{}, accounts)
+	lease := (&Client{Genesis: &chain.Genesis{}, network: agentNetwork{agent: a}}).newLease("replay", leaseRecord{}, accounts)
 	err := lease.acquireOnHosts(t.Context(), nil)
 	t.Cleanup(lease.releaseOnHosts)
 	return lease, err

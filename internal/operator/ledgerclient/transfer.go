@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -104,20 +105,8 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		if payment.Nonce, err = lease.chooseNonce(ctx, payment.From); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)
 		}
-		// This follows the choice, so an equal change of another command is either found, or competes for the nonce.
-		if payment.IsAccountChange() {
-			if earlier, err := c.findEarlierChange(ctx, requested); earlier != nil || err != nil {
-				return earlier, err
-			}
-		}
-		if err := lease.AddPending([]chain.Payment{payment}); err != nil {
-			return nil, err
-		}
-		receipt, err := c.submitPayment(ctx, payment)
-		if receipt != nil && receipt.Status == client.StatusPending {
-			return receipt, err
-		}
-		switch err = errors.Join(err, lease.SetPending(nil)); {
+		receipt, err := lease.sendWithChosenNonce(ctx, payment, requested)
+		switch {
 		case receipt == nil || receipt.Reason != client.ReasonNonceConflict:
 			return receipt, err
 		case err != nil:
@@ -125,6 +114,34 @@ func (c *Client) SendNewPayment(ctx context.Context, payment chain.Payment) (rec
 		}
 	}
 	return nil, fmt.Errorf("nothing was paid: another client of account %d took each of %d nonces first; pass --nonce", payment.From, maxNonceAttempts)
+}
+
+// sendWithChosenNonce is one attempt of SendNewPayment. requested is payment without its nonce and a drawn reference.
+func (l *Lease) sendWithChosenNonce(ctx context.Context, payment, requested chain.Payment) (receipt *Receipt, err error) {
+	if payment.IsOpening() {
+		earlierNonces, recordErr := l.client.updatePendingOpenings(ctx, payment)
+		defer func() {
+			if receipt == nil && !slices.Contains(earlierNonces, payment.Nonce) || receipt != nil && receipt.Status != client.StatusPending {
+				_, _ = l.client.updatePendingOpenings(context.WithoutCancel(ctx), payment, payment.Nonce) // After a failure, a repetition closes the nonce.
+			}
+		}()
+		if err := cmp.Or(recordErr, l.client.closeOtherOpenings(ctx, payment, earlierNonces)); err != nil {
+			return nil, fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
+	// This follows the choice, so an equal change of another command is either found, or competes for the nonce.
+	if payment.IsAccountChange() {
+		if earlier, err := l.client.findEarlierChange(ctx, requested); earlier != nil || err != nil {
+			return earlier, err
+		}
+	}
+	if err := l.AddPending([]chain.Payment{payment}); err != nil {
+		return nil, err
+	}
+	if receipt, err = l.client.submitPayment(ctx, payment); receipt != nil && receipt.Status == client.StatusPending {
+		return receipt, err
+	}
+	return receipt, errors.Join(err, l.SetPending(nil))
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
