@@ -43,6 +43,12 @@ So an answer would be a guess. 503 is no wrong answer, and the balances are unaf
 
 **Test.** `TestStoreThatIsUnmountedWhenItIsFirstNamedGetsNoLastCopy` is an expected failure.
 
+## An image of a disk that shares a store
+
+A [copied directory](bugs/bug-copied-network-shares-store.md) is told by its files' identities. An image of the whole disk keeps those, and every other byte. If it runs while the original is stopped, the store gets the same objects as if the original had run on and then lost those disks, in which case `recover` must keep them.
+
+**Test.** `TestBlockOfADiskImageIsNotKeptAfterTheLossOfAQuorum` is an expected failure.
+
 ## A cursor of release 4 that ends in `-0`
 
 **The two situations.** `after=5-0` is the `next_cursor` of a page that release 4 served before a restore, and must be refused. Or it is the documented request to begin at block 5, or a cursor that release 4 served after that restore, and must be answered. The requests are equal byte for byte. A `position` does not separate them, since a client that has acknowledged the new chain sends that chain's.

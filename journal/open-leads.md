@@ -5,7 +5,6 @@ Models that tested the system saw these once, or found them by reading. None has
 - `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bugs/bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bugs/bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
 - By reading: a block read whose client has left [keeps retrying](bugs/bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
-- By reading: `discard` cannot see the log of a node that was started by hand. And `up` stops at a drained node's logged blocks that no snapshot leads to, so it copies that node's lower blocks only after those are discarded.
 - Seen once: after an interrupt, a scenario's report said that a node had stopped serving, although only the check was cancelled.
 - Seen in the [promise check](promise-check.md), on saturated cores: a stream of an archive node's whole chain timed out after 100 s. It is not traced.
 - Seen once at a load average of 187: when one node could not receive large packets, most transfers took over 2 s, and up to 16 s. It was not repeated on an idle machine.
@@ -16,8 +15,6 @@ Most are by reading, and none has a test.
 
 - `recover` can still refuse after a confirmed copy of stored blocks: for a roster that only those name, or for an invalid block beyond the first 32 MiB. With `--keep`, `completeBranch` and `fillRecentGaps` write to a lagging disk before the guard.
 - Seen once: after a total loss, the prompt of `recover` showed 4 validators, and the epoch began with 1.
-- After an interrupted removal of a store, `recover` ignores that store. A segment that is dropped between the removal's last check and the archive's restart stays only there.
-- `discard` does not count quarantined segments as copies. It reads every log within 30 s, so a large network may need `--force`.
 - A second quarantine of a log in one start rereads earlier, abandoned branches. `host.OpenLineage` ignores transient errors.
 - Damage to the MANIFEST of a large index may hide entries of statements. A sole holder that supplies blocks slowly is preferred to a snapshot.
 - After a rollback, an old directory's commands other than `up`, `add` and `host remove` still act on the restored nodes. With agents of release 4, a stale `up` still creates removed nodes.

@@ -41,4 +41,5 @@ reserve. It is safe because the object was just read back, and a missing stub is
   accepts any marker, or marks any location that yields an intact object of the chain.
 - A peer may prune between a store's failure and the archive's next listing. No check can prevent that: the store could
   as well fail just after the peer has pruned, which is the risk that the count of copies covers.
-- After the loss of a quorum, `recover` cannot tell the blocks of a copied network (`cp`) that shares the store from its own.
+- After the loss of a quorum, `recover` tells [a copied network](bugs/bug-copied-network-shares-store.md) that shares the store only by its
+  files' identities, which an image of a whole disk keeps.

@@ -8,6 +8,6 @@ Found by a model that tested the first version of the [markers](../store-markers
 
 **Fix.** Beside an intact quorum of the latest epoch no store is read, since those disks hold or lock every accepted block. Only the latest known epoch counts as the network's own.
 
-**Cost.** None. After the loss of a quorum, a copy's blocks still cannot be told from the network's, since both have the same keys and epoch.
+**Cost.** None. [A later fix](bug-copied-network-shares-store.md) covers the loss of a quorum.
 
-**Test.** `TestRecoveryReadsNoStoreBesideAnIntactQuorum` and `TestBranchOfAnEndedEpochNeedsAChoice`. `TestBlockOfACopiedNetworkIsNotKeptAfterTheLossOfAQuorum` is expected to fail.
+**Test.** `TestRecoveryReadsNoStoreBesideAnIntactQuorum` and `TestBranchOfAnEndedEpochNeedsAChoice`.

@@ -8,6 +8,6 @@ Found by a model that tested the first version of the [markers](../store-markers
 
 **Fix.** It also reads the archives' own stores, and runs again before each archive's restart. That archive's host then reads every object from the kept stores, and copies a damaged one from the removed store. The refusal names the release.
 
-**Cost.** A removal reads the whole tiered history once for each archive. A segment that is dropped on the removed store alone, between that check and the restart, stays in that store, and returns when it is named again.
+**Cost.** A removal reads the whole tiered history once for each archive. [A later fix](bug-store-removal-leaves-last-copy.md) covers the time between that check and the restart.
 
 **Test.** `TestStoreIsRemovedOnlyOnceAKeptOneHoldsItsBlocks`, `TestDamagedObjectOfAKeptStoreIsReplacedBeforeTheOtherIsRemoved` and `TestRunningNetworkGetsAStoreAndMovesToAnother`.

@@ -37,7 +37,16 @@ func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.S
 	if stores.IDs, err = e.markStores(ctx, observed, markable, destroyedURLs); err != nil {
 		return stores, err
 	}
-	return stores, e.recordHistoryStores(ctx, current.Settings, stores)
+	return stores, e.recordHistoryStores(ctx, current.Settings, stores, plan.SelectRemovedStores(stores.URLs, destroyedURLs, previous, current.Settings.RemovedStores))
+}
+
+// FinishStoreRemoval follows the restart of every node with the stores of keptURLs.
+func (e *Executor) FinishStoreRemoval(ctx context.Context, keptURLs []string) error {
+	current, err := e.ReadState()
+	if err != nil || len(current.Settings.RemovedStores.URLs) == 0 || !slices.Equal(current.Settings.HistoryStores.URLs, keptURLs) {
+		return err
+	}
+	return e.recordHistoryStores(ctx, current.Settings, current.Settings.HistoryStores, history.StoreConfig{})
 }
 
 // PrepareStoreRemoval precedes the restart of the named nodes with only the stores of keptURLs. For each archive among them that
@@ -102,7 +111,7 @@ func (e *Executor) MarkHistoryStores(ctx context.Context) error {
 	if err := e.ConfigureNodes(ctx, inventory.ListNames(observed.Filter(isManagedMember)), host.ConfigChange{HistoryStores: stores}); err != nil {
 		e.ReportProgress("the history stores' IDs were not stored on %v", err) // Such a node takes the ID of the marker that it finds.
 	}
-	return e.recordHistoryStores(ctx, current.Settings, stores)
+	return e.recordHistoryStores(ctx, current.Settings, stores, current.Settings.RemovedStores)
 }
 
 func isManagedMember(status inventory.NodeStatus) bool {
@@ -141,13 +150,13 @@ func (e *Executor) callMarkStores(ctx context.Context, address string, request h
 }
 
 // recordHistoryStores replaces the stores of previous, and publishes the settings.
-func (e *Executor) recordHistoryStores(ctx context.Context, previous spec.Settings, stores history.StoreConfig) error {
+func (e *Executor) recordHistoryStores(ctx context.Context, previous spec.Settings, stores, removed history.StoreConfig) error {
 	var addresses []string
 	err := e.UpdateState(ctx, func(current *spec.State) error {
 		if !slices.Equal(current.Settings.HistoryStores.URLs, previous.HistoryStores.URLs) {
 			return errors.New("another command has changed the history stores meanwhile: see 'snownet status', and run this one again")
 		}
-		current.Settings.HistoryStores = stores
+		current.Settings.HistoryStores, current.Settings.RemovedStores = stores, removed
 		current.Settings.HistoryStoresSetAtUnixMs = max(time.Now().UnixMilli(), current.Settings.HistoryStoresSetAtUnixMs+1)
 		addresses = e.GroupAllHosts(current).Addresses
 		return nil

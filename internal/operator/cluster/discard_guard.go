@@ -13,7 +13,7 @@ import (
 )
 
 // checkNoDiskHolds fails with inventory.ErrMayBeHeld unless every disk that serves no block is proven to lack those of
-// heights that no node serves. The disks are those of diverged and drained nodes, unlisted copies and replaced instances, all logs, and the stores.
+// heights that no node serves. The disks are those of diverged and drained nodes, unlisted copies and replaced instances, all logs and quarantines, and the stores.
 func checkNoDiskHolds(ctx context.Context, network *apply.Executor, current inventory.Inventory, heights inventory.Heights) error {
 	isDiverged := func(status inventory.NodeStatus) bool { return status.Health == client.HealthDiverged }
 	missing := heights.Intersect(inventory.Inventory{Nodes: slices.DeleteFunc(slices.Clone(current.Nodes), isDiverged)}.ListMissingHeights())
@@ -30,6 +30,9 @@ func checkNoDiskHolds(ctx context.Context, network *apply.Executor, current inve
 		return err
 	}
 	for _, status := range current.Nodes {
+		if status.Unmanaged && status.IsPresent() {
+			return fmt.Errorf("%w: no listed host can read the log of %s. Restart that node, which replays its log, and then pass --force", inventory.ErrMayBeHeld, status.Name)
+		}
 		if isDiverged(status) { // Its blocks below the fork are the network's.
 			if held := missing.Intersect(inventory.NewHeights(slices.Concat(status.ListHeldHeights(), status.Detail.WithheldRanges))); len(held) > 0 {
 				return fmt.Errorf("%w: %s has diverged, and holds heights %s. Resync it, or pass --force", inventory.ErrMayBeHeld, status.Name, held)

@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestDiscardAccountsForDisksThatServeNoBlock(t *testing.T) {
@@ -26,6 +27,11 @@ func TestDiscardAccountsForDisksThatServeNoBlock(t *testing.T) {
 		"n1 has diverged": func(t *testing.T, _ *apply.Executor, holder inventory.NodeStatus) {
 			fields := map[string]any{"health": client.HealthDiverged, "history_ranges": heights}
 			require.NoError(t, statefile.WriteJSON(vfs.OS{}, filepath.Join(holder.DataDirectory, hosttest.StatusFileName), fields))
+		},
+		"the quarantine of n1 has heights 1-9": func(t *testing.T, network *apply.Executor, holder inventory.NodeStatus) {
+			storeExecutedChain(t, network, holder.DataDirectory, interval.Range{First: 1, Last: 9}, chain.Header{})
+			require.NoError(t, store.Use(holder.DataDirectory, store.Options{Archive: true}, func(opened *store.Store) error { return opened.History.QuarantineFrom(1) }))
+			require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(holder.DataDirectory, hosttest.NoBackfillFileName), nil))
 		},
 		"replaced without being erased": func(t *testing.T, network *apply.Executor, holder inventory.NodeStatus) {
 			applyFault(t, network, host.Kill, holder.Name)

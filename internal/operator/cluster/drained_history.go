@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -80,13 +81,13 @@ func findHeldGapEnd(ctx context.Context, network *apply.Executor, node inventory
 		return 0, err
 	}
 	for _, heights := range slices.Backward(missing) {
-		if head, err := findHighestBlock(ctx, target, node.Name, interval.Range(heights)); err != nil {
-			return 0, err
-		} else if head.Height > 0 {
+		head, findErr := findHighestBlock(ctx, target, node.Name, interval.Range(heights))
+		if head.Height > 0 {
 			return heights.Last, nil
 		}
+		err = cmp.Or(err, findErr) // Logged blocks that cannot be replayed must not hide a lower range.
 	}
-	return 0, nil
+	return 0, err
 }
 
 // checkNoDrainedNodeHolds fails with inventory.ErrMayBeHeld unless the disk of each drained node is proven to lack all of missing.

@@ -70,6 +70,54 @@ func TestUpArchivesTheBlocksThatOnlyTheLogOfADrainedNodeHolds(t *testing.T) {
 	}
 }
 
+// The drained node has heights 1 to 29 in its history, and 41 to 49 in a log to which no snapshot leads.
+func TestUpArchivesTheHistoryBelowLoggedBlocksThatCannotBeReplayed(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 2})
+	_, err := Drain(t.Context(), network, selectNames("n0"))
+	require.NoError(t, err)
+	statuses := getStatuses(t, network)
+	genesis, err := network.GetGenesis()
+	require.NoError(t, err)
+	state, err := network.NewGenesisState(t.Context(), genesis)
+	require.NoError(t, err)
+	require.NoError(t, store.Use(statuses[0].DataDirectory, store.Options{Archive: true}, func(opened *store.Store) error {
+		for state.Height < 49 {
+			block, _ := state.Build(nil, chain.Header{Proposer: 1}, nil, nil)
+			executed, err := state.Apply(block)
+			require.NoError(t, err)
+			if block.Height < 30 {
+				require.NoError(t, opened.History.Append(executed))
+			} else if block.Height > 40 {
+				require.NoError(t, opened.Log.CommitAccepted([]*chain.Block{block}, 0))
+			}
+		}
+		return opened.Log.SyncLogEnd()
+	}))
+	for _, heights := range []interval.Range{{First: 30, Last: 35}, {First: 50, Last: 60}} {
+		storeExecutedChain(t, network, statuses[1].DataDirectory, heights, chain.Header{})
+	}
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
+	runUp(t, network)
+	ranges, err := history.ListIntactRanges(t.Context(), statuses[1].DataDirectory)
+	require.NoError(t, err)
+	require.Equal(t, []interval.Range{{First: 1, Last: 35}, {First: 50, Last: 60}}, interval.Merge(ranges))
+}
+
+func TestDiscardDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 1})
+	require.NoError(t, statefile.WriteJSON(vfs.OS{}, network.GetPath("nodes", hosttest.ArchiveSetFileName), client.ArchiveSet{}))
+	statuses := getStatuses(t, network)
+	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[0].DataDirectory, hosttest.NoBackfillFileName), nil))
+	current, heights := inventory.Inventory{Nodes: getStatuses(t, network)}, inventory.Heights{{First: 1, Last: 9}}
+	require.NoError(t, checkNoDiskHolds(t.Context(), network, current, heights))
+	unmanaged := current.Nodes[0]
+	unmanaged.Name, unmanaged.Unmanaged = "extra0", true
+	current.Nodes = append(current.Nodes, unmanaged)
+	require.ErrorContains(t, checkNoDiskHolds(t.Context(), network, current, heights), "the log of extra0")
+}
+
 func TestBlocksThatOnlyALogHoldsAreNeitherDeletedNorDiscarded(t *testing.T) {
 	t.Parallel()
 	network, _ := createGapInDrainedLog(t, 0)

@@ -103,7 +103,10 @@ func Restart(ctx context.Context, network *apply.Executor, options plan.RestartO
 	if restarted, err = r.restartBatches(ctx); err != nil {
 		return restarted, r.recordRejection(ctx, err)
 	}
-	return restarted, r.checkCompletion(ctx)
+	if err := r.checkCompletion(ctx); err != nil {
+		return restarted, err
+	}
+	return restarted, network.FinishStoreRemoval(ctx, r.HistoryStores.URLs)
 }
 
 // announceSettings makes the nodes that are added from now on get the rollout's release and settings.

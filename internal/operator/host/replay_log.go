@@ -9,6 +9,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storedstate"
 )
@@ -29,6 +30,21 @@ var ListLoggedTask = Task[string, []interval.Range]{Name: "list-logged", Run: fu
 		return nil, err
 	}
 	return store.ListLoggedRanges(disk.directory)
+}}
+
+// ListQuarantinedRequest is the argument of ListQuarantinedTask.
+type ListQuarantinedRequest struct {
+	Name    string           `json:"name"`
+	Heights []interval.Range `json:"heights"`
+}
+
+// ListQuarantinedTask is history.ListQuarantinedRanges for the named node.
+var ListQuarantinedTask = Task[ListQuarantinedRequest, []interval.Range]{Name: "list-quarantined", Run: func(_ context.Context, local *Local, request ListQuarantinedRequest) ([]interval.Range, error) {
+	disk, err := local.InspectDisk(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return history.ListQuarantinedRanges(disk.directory, request.Heights)
 }}
 
 // ReplayLogTask runs storedstate.Reader.RestoreLoggedBlocks for a node that will not start again, and so will not

@@ -22,6 +22,18 @@ func ListRemovedStores(status inventory.NodeStatus, keptURLs, destroyedURLs []st
 	return excludeURLs(collections.Map(status.Detail.HistoryStores, func(store client.HistoryStore) string { return store.URL }), keptURLs, destroyedURLs)
 }
 
+// SelectRemovedStores returns the stores of earlier that are in neither keptURLs nor destroyedURLs, with their IDs.
+func SelectRemovedStores(keptURLs, destroyedURLs []string, earlier ...history.StoreConfig) (removed history.StoreConfig) {
+	ids := map[string]string{}
+	for _, config := range earlier {
+		for _, url := range excludeURLs(config.URLs, keptURLs, destroyedURLs) {
+			ids[url] = config.IDs[url]
+			removed.URLs, removed.IDs = collections.AppendUnique(removed.URLs, url), ids
+		}
+	}
+	return removed
+}
+
 // CheckStoreRemoval returns an error if a store of previous that is in neither keptURLs nor destroyedURLs may hold
 // the only copy of a block: each archive node must report that the kept stores hold every block that its disk lacks.
 func CheckStoreRemoval(current inventory.Inventory, previous history.StoreConfig, keptURLs, destroyedURLs []string) error {

@@ -62,7 +62,7 @@ const (
 	ConflictKeepUnknown
 	// ConflictKeepAmbiguous means that several branches contain Options.Keep.
 	ConflictKeepAmbiguous
-	// ConflictStored means that the history stores continue the kept branch in several ways, or in an unknown epoch.
+	// ConflictStored means that the history stores continue the kept branch in several ways, in an unknown epoch, or beside a copied network.
 	ConflictStored
 )
 
@@ -74,7 +74,7 @@ func (c Conflict) String() string {
 		ConflictFork:          "the nodes hold different chains",
 		ConflictKeepUnknown:   "no branch that can be kept is proven to contain the block of --keep",
 		ConflictKeepAmbiguous: "several branches contain the block of --keep",
-		ConflictStored:        "the history stores hold blocks that may be those of a clone or of an abandoned branch",
+		ConflictStored:        "the history stores hold blocks that may be those of a clone, of a copied network or of an abandoned branch",
 	}[c]
 }
 

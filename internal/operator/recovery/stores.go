@@ -32,7 +32,7 @@ type storeRequest struct {
 }
 
 var (
-	listStoreTask = host.Task[storeRequest, []history.BlockObject]{Name: "recovery-list-store", Run: func(ctx context.Context, _ *host.Local, request storeRequest) ([]history.BlockObject, error) {
+	listStoreTask = host.Task[storeRequest, history.StoreListing]{Name: "recovery-list-store", Run: func(ctx context.Context, _ *host.Local, request storeRequest) (history.StoreListing, error) {
 		return history.ListStoreObjects(ctx, request.URL, request.ID)
 	}}
 	readStoreTask = host.Task[storeRequest, []byte]{Name: "recovery-read-store", Run: func(ctx context.Context, _ *host.Local, request storeRequest) ([]byte, error) {
@@ -44,6 +44,8 @@ var (
 type storedObject struct {
 	history.BlockObject
 	url string
+	// isShared is history.StoreListing.IsShared.
+	isShared bool
 	// read returns nil for a damaged object.
 	read func(context.Context) ([]byte, error)
 }
@@ -90,13 +92,15 @@ func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.
 	return tree, nil
 }
 
-// chooseTip returns the last block to keep. A branch that does not end in ownEpoch may be a clone's, so the
-// operator may also keep only the blocks below it. keepID selects among several branches.
+// chooseTip returns the last block to keep. A branch that does not end in ownEpoch may be a clone's, and one in a shared store a
+// copied network's, so the operator may also keep only the blocks below it. keepID selects among several branches.
 func (t storedTree) chooseTip(ownEpoch uint32, keepID chain.Hash) (*storedBlock, error) {
 	blocks := slices.SortedFunc(maps.Values(t), func(a, b *storedBlock) int {
 		return cmp.Or(cmp.Compare(b.Height, a.Height), compareIDs(a.BlockID, b.BlockID))
 	})
-	isOwn := func(block *storedBlock) bool { return block.parent == nil || block.Epoch == ownEpoch }
+	isOwn := func(block *storedBlock) bool {
+		return block.parent == nil || block.Epoch == ownEpoch && !block.object.isShared
+	}
 	tips := collections.Filter(blocks, func(block *storedBlock) bool { return !block.hasChild })
 	if !slices.ContainsFunc(tips, isOwn) {
 		tips = append(tips, blocks[slices.IndexFunc(blocks, isOwn)])
@@ -156,7 +160,7 @@ func copyStoredBranch(ctx context.Context, disks Disks, name string, tip *stored
 	return nil
 }
 
-// listStoredObjects returns the objects of the network's history stores, except those of Options.Destroyed.
+// listStoredObjects returns the objects of the network's history stores, also of one whose removal is unfinished, except those of Options.Destroyed.
 func (r *recoverer) listStoredObjects(ctx context.Context) (objects []*storedObject, err error) {
 	current, err := r.network.ReadState()
 	if err != nil {
@@ -171,15 +175,15 @@ func (r *recoverer) listStoredObjects(ctx context.Context) (objects []*storedObj
 			}
 		}
 	}
-	stores := current.Settings.HistoryStores
-	for _, url := range stores.URLs {
+	stores, removed := current.Settings.HistoryStores, current.Settings.RemovedStores
+	for _, url := range slices.Concat(stores.URLs, removed.URLs) {
 		if slices.ContainsFunc(r.options.Destroyed, func(name string) bool {
 			normalized, _ := objectstore.NormalizeLocations([]string{name})
 			return slices.Contains(normalized, url)
 		}) {
 			continue
 		}
-		listed, err := listStore(ctx, hosts[:min(len(hosts), maxStoreHosts)], storeRequest{URL: url, ID: stores.IDs[url]})
+		listed, err := listStore(ctx, hosts[:min(len(hosts), maxStoreHosts)], storeRequest{URL: url, ID: cmp.Or(stores.IDs[url], removed.IDs[url])})
 		if err != nil {
 			return nil, fmt.Errorf("refused, because the history store %s may hold newer blocks, and cannot be listed (%w): repair it, or pass --destroyed '%[1]s'", url, err)
 		}
@@ -192,10 +196,10 @@ func (r *recoverer) listStoredObjects(ctx context.Context) (objects []*storedObj
 func listStore(ctx context.Context, hosts []host.Host, request storeRequest) ([]*storedObject, error) {
 	err := errors.New("no host answers")
 	for _, target := range hosts {
-		var listed []history.BlockObject
+		var listed history.StoreListing
 		if listed, err = listStoreTask.Call(ctx, target, request); err == nil {
-			return collections.Map(listed, func(object history.BlockObject) *storedObject {
-				return &storedObject{object, request.URL, func(ctx context.Context) ([]byte, error) {
+			return collections.Map(listed.Objects, func(object history.BlockObject) *storedObject {
+				return &storedObject{object, request.URL, listed.IsShared, func(ctx context.Context) ([]byte, error) {
 					return readStoreTask.Call(ctx, target, storeRequest{request.URL, request.ID, object.Key})
 				}}
 			}), nil

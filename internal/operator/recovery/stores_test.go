@@ -19,7 +19,7 @@ import (
 func newStoredObject(blocks ...chain.ExecutedBlock) *storedObject {
 	top, data := blocks[len(blocks)-1], history.EncodeBlocks(storetest.ReverseBlocks(blocks))
 	return &storedObject{
-		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, "file:///store",
+		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, "file:///store", false,
 		func(context.Context) ([]byte, error) { return data, nil },
 	}
 }
@@ -95,9 +95,28 @@ func TestBlockOfACopiedNetworkIsNotKeptAfterTheLossOfAQuorum(t *testing.T) {
 	n.runNode(0, 5)
 	copied, err := n.states[5].Clone().Apply(n.buildBlock(6, 2))
 	require.NoError(t, err)
+	object := newStoredObject(copied)
+	object.isShared = true
+	height, err := n.copyFromObjects(object)
+	require.ErrorContains(t, err, "copied network")
+	require.EqualValues(t, 5, height)
+	for _, kept := range []chain.ExecutedBlock{n.blocks[5], copied} {
+		n.keepID = kept.ID
+		height, err = n.copyFromObjects(object)
+		require.NoError(t, err)
+		require.Equal(t, kept.Height, height)
+	}
+}
+
+// An image of a whole disk keeps its files' identities, so it does not mark the store as shared.
+func TestBlockOfADiskImageIsNotKeptAfterTheLossOfAQuorum(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	n.runNode(0, 5)
+	copied, err := n.states[5].Clone().Apply(n.buildBlock(6, 2))
+	require.NoError(t, err)
 	var violation error
 	if height, _ := n.copyFromObjects(newStoredObject(copied)); height > 5 {
-		violation = fmt.Errorf("the survivor has accepted the copy's block %d", height)
+		violation = fmt.Errorf("the survivor has accepted the image's block %d", height)
 	}
-	knownissue.ExpectFailure(t, "copied-network-shares-store", violation)
+	knownissue.ExpectFailure(t, "disk-image-shares-store", violation)
 }

@@ -66,7 +66,7 @@ func (s *Settings) MergeChanges(other Settings) {
 		s.Verify, s.VerifySetAtUnixMs = other.Verify, other.VerifySetAtUnixMs
 	}
 	if other.HistoryStoresSetAtUnixMs > s.HistoryStoresSetAtUnixMs {
-		s.HistoryStores, s.HistoryStoresSetAtUnixMs = other.HistoryStores, other.HistoryStoresSetAtUnixMs
+		s.HistoryStores, s.RemovedStores, s.HistoryStoresSetAtUnixMs = other.HistoryStores, other.RemovedStores, other.HistoryStoresSetAtUnixMs
 	}
 	for name, instances := range other.RecreatedInstances {
 		s.MergeInstances(name, instances...)
@@ -121,7 +121,9 @@ type Settings struct {
 	// Verify is empty until an operator names a mode. VerifySetAtUnixMs orders its changes.
 	Verify            chain.Verification `json:"verify,omitempty"`
 	VerifySetAtUnixMs int64              `json:"verify_set_at_unix_ms,omitempty"`
-	// HistoryStoresSetAtUnixMs orders the changes of HistoryStores.
+	// RemovedStores are no longer among HistoryStores, and archive nodes may write to them until the restart that removes them has finished.
+	RemovedStores history.StoreConfig `json:"removed_stores,omitzero"`
+	// HistoryStoresSetAtUnixMs orders the changes of HistoryStores and RemovedStores.
 	HistoryStoresSetAtUnixMs int64 `json:"history_stores_set_at_unix_ms,omitempty"`
 	// RetentionSetAtUnixMs orders the changes of RetentionBytes, which any directory may make.
 	RetentionSetAtUnixMs int64 `json:"retention_set_at_unix_ms,omitempty"`

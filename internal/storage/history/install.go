@@ -37,7 +37,7 @@ func installFiles(source, target string, linksSealed bool) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name == storage.LabelFileName || entry.Name == cacheFileName {
+		if slices.Contains([]string{storage.LabelFileName, cacheFileName, originFileName, keptStoresFileName}, entry.Name) {
 			continue
 		}
 		sourcePath, targetPath := filepath.Join(source, entry.Name), filepath.Join(target, entry.Name)

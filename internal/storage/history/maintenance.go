@@ -96,6 +96,14 @@ func (h *History) load(options Options) (err error) {
 		return err
 	} else if h.HasStores() {
 		h.tiering.offered.Store(&[]interval.Range{interval.All})
+		if h.stores.isCopy, err = detectCopy(h.files, h.directory); err != nil && !storage.IsDiskFull(err) { // The next start repeats the write.
+			return err
+		}
+	}
+	if len(options.Stores.URLs) > 0 { // A tool opens the history without them, and the removal is then still to come.
+		if err := storage.RemoveIfExists(h.files, filepath.Join(h.directory, keptStoresFileName)); err != nil {
+			return err
+		}
 	}
 	if err := h.salvageSuperseded(); err != nil {
 		return err

@@ -171,3 +171,24 @@ func (s *segment) loadOffsets() error {
 	s.offsets = append(s.offsets, uint32(length))
 	return err
 }
+
+// ListQuarantinedRanges returns those of heights for which a quarantined segment of a node has an intact block, of any branch. The node may be running.
+func ListQuarantinedRanges(dataDirectory string, heights []interval.Range) (held []interval.Range, err error) {
+	sources, err := listQuarantinedFiles(vfs.OS{}, filepath.Join(dataDirectory, storage.QuarantineDirectoryName), filepath.Join(dataDirectory, storage.HistoryDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range sources {
+		if source.name.getSuffix() == stubSuffix || len(interval.Intersect(heights, []interval.Range{source.heights})) == 0 {
+			continue
+		}
+		blocks, err := source.readBlocks(vfs.OS{}, heights)
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			held = append(held, interval.Range{First: block.Height, Last: block.Height})
+		}
+	}
+	return interval.Merge(held), nil
+}

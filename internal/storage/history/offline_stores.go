@@ -9,28 +9,37 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
+// StoreListing is the result of ListStoreObjects.
+type StoreListing struct {
+	Objects []BlockObject `json:"objects"`
+	// IsShared says that a copy of a data directory has used the store.
+	IsShared bool `json:"is_shared,omitempty"`
+}
+
 // ListStoreObjects returns the objects with blocks in the store at url, of any chain. It fails unless the listing is proven
 // to be the store's: by the marker with id or, if id is "", by any marker or object.
-func ListStoreObjects(ctx context.Context, url, id string) (objects []BlockObject, err error) {
+func ListStoreObjects(ctx context.Context, url, id string) (listing StoreListing, err error) {
 	store, err := newObjectStore(vfs.OS{}, url, id)
 	if err != nil {
-		return nil, err
+		return listing, err
 	}
 	listed, err := store.listObjects(ctx)
 	for _, entry := range listed {
 		if object, isValid := ParseBlockObject(entry.Key); isValid {
-			objects = append(objects, object)
+			listing.Objects = append(listing.Objects, object)
 		}
+		listing.IsShared = listing.IsShared || entry.Key == copyMarkerKey
 	}
-	if id == "" && len(objects)+len(store.markerIDs) > 0 {
-		return objects, nil
+	if id == "" && len(listing.Objects)+len(store.markerIDs) > 0 {
+		return listing, nil
 	}
-	return objects, err
+	return listing, err
 }
 
 // ReadStoreObject returns the contents of an object that ListStoreObjects has listed, or nil if it is damaged.
@@ -57,8 +66,13 @@ func (o BlockObject) DecodeContents(data []byte) ([]chain.ExecutedBlock, error) 
 }
 
 // CopyToKeptStores reads the object of each stub in a node's history from the stores of keptURLs. If none has it intact,
-// it writes it there from another store. It returns the heights that only such another store holds, or may hold. The node may be running.
+// it writes it there from another store. It returns the heights that only such another store holds, or may hold. The node may be
+// running, and until its next start drops no further block for the copy in another store.
 func CopyToKeptStores(ctx context.Context, dataDirectory string, keptURLs []string) (uncopied []interval.Range, err error) {
+	// The new store may be what frees a full disk.
+	if err := statefile.WriteJSON(vfs.OS{}, filepath.Join(dataDirectory, storage.HistoryDirectoryName, keptStoresFileName), keptURLs); err != nil && !storage.IsDiskFull(err) {
+		return nil, err
+	}
 	segments, listErr := listSegmentFiles(dataDirectory)
 	stores, err := openRecordedStores(ctx, filepath.Join(dataDirectory, storage.HistoryDirectoryName))
 	if err := errors.Join(listErr, err); err != nil {

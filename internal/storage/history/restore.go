@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/wire"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/frame"
 )
@@ -52,16 +53,20 @@ func (f *quarantinedFile) recordRead(err error) {
 	}
 }
 
-// listQuarantined returns the files in the quarantine, and those that stayed on the history's own file system, highest first.
-func (h *History) listQuarantined() (found []*quarantinedFile, err error) {
-	for _, directory := range []string{h.quarantine.GetPath(), h.directory} {
-		entries, err := h.files.ListFiles(directory)
+func (h *History) listQuarantined() ([]*quarantinedFile, error) {
+	return listQuarantinedFiles(h.files, h.quarantine.GetPath(), h.directory)
+}
+
+// listQuarantinedFiles returns the files in the quarantine, and those that stayed on the history's own file system, highest first.
+func listQuarantinedFiles(files vfs.FileSystem, quarantineDirectory, historyDirectory string) (found []*quarantinedFile, err error) {
+	for _, directory := range []string{quarantineDirectory, historyDirectory} {
+		entries, err := files.ListFiles(directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		for _, entry := range entries {
 			_, name, _ := strings.Cut(strings.TrimSuffix(entry.Name, storage.UnreadableSuffix), "-")
-			if parsed := parseSegmentName(h.directory, name); parsed != nil {
+			if parsed := parseSegmentName(historyDirectory, name); parsed != nil {
 				found = append(found, &quarantinedFile{path: filepath.Join(directory, entry.Name), name: parsed, heights: parsed.getMaxRange()})
 			}
 		}
@@ -131,13 +136,21 @@ func (h *History) restoreFile(source *quarantinedFile, gaps []interval.Range) er
 	if source.name.getSuffix() == stubSuffix {
 		return h.restoreStub(source, gaps)
 	}
-	data, isComplete, err := storage.ReadFileAroundErrors(h.files, source.path)
+	missing, err := source.readBlocks(h.files, gaps)
 	if err != nil {
 		return err
 	}
-	var missing []chain.ExecutedBlock
-	heights := interval.Range{First: source.name.startHeight, Last: source.name.startHeight}
-	for parsed := range frame.FindValid(data, frame.Position{FileNumber: source.name.startHeight, Offset: 0}) {
+	return h.restoreBlocks(h.selectAncestors(missing))
+}
+
+// readBlocks returns the intact blocks of the segment f within gaps, and sets f.heights and f.isIncomplete.
+func (f *quarantinedFile) readBlocks(files vfs.FileSystem, gaps []interval.Range) (missing []chain.ExecutedBlock, err error) {
+	data, isComplete, err := storage.ReadFileAroundErrors(files, f.path)
+	if err != nil {
+		return nil, err
+	}
+	heights := interval.Range{First: f.name.startHeight, Last: f.name.startHeight}
+	for parsed := range frame.FindValid(data, frame.Position{FileNumber: f.name.startHeight, Offset: 0}) {
 		if parsed.Kind != frame.Data {
 			continue
 		}
@@ -149,10 +162,10 @@ func (h *History) restoreFile(source *quarantinedFile, gaps []interval.Range) er
 			}
 		}
 	}
-	if source.isIncomplete = !isComplete; isComplete {
-		source.heights = heights
+	if f.isIncomplete = !isComplete; isComplete {
+		f.heights = heights
 	}
-	return h.restoreBlocks(h.selectAncestors(missing))
+	return missing, nil
 }
 
 // restoreStub writes a stub for the proven headers of source within gaps. Those may be the only record of

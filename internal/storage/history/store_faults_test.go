@@ -414,3 +414,51 @@ func TestStoreThatIsUnmountedWhenItIsFirstNamedGetsNoLastCopy(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "store-unmounted-when-first-named", violation)
 }
+
+func TestOnlyACopiedHistoryMarksItsStoreAsShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storeDirectory := t.TempDir()
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, storeDirectory)
+		for _, isCopied := range []bool{false, true} {
+			a.restart(func() {
+				directory := filepath.Join(t.TempDir(), "data")
+				if isCopied {
+					require.NoError(t, os.CopyFS(directory, os.DirFS(a.directory)))
+				} else {
+					require.NoError(t, os.Rename(a.directory, directory))
+				}
+				a.directory = directory
+			})
+			a.runUpdates(time.Second)
+			listing, err := history.ListStoreObjects(t.Context(), "file://"+storeDirectory, "")
+			require.NoError(t, err)
+			require.NotEmpty(t, listing.Objects)
+			require.Equal(t, isCopied, listing.IsShared)
+		}
+		require.NoError(t, a.OpenIndex())
+		a.requireWhole()
+	})
+}
+
+func TestNoSegmentIsDroppedForAStoreThatIsBeingRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		removed, kept := t.TempDir(), filepath.Join(t.TempDir(), "kept")
+		keptURLs := []string{"file://" + kept}
+		a := newTieredArchive(t, extendPaymentChain(1, nil, tieredHeight), 1, true, removed, kept)
+		_, err := a.UpdateStores(t.Context()) // This marks both stores. No segment is indexed, so none is dropped.
+		require.NoError(t, err)
+		uncopied, err := history.CopyToKeptStores(t.Context(), a.directory, keptURLs)
+		require.NoError(t, err)
+		require.Empty(t, uncopied)
+		require.NoError(t, os.Rename(kept, kept+".volume"))
+		a.runUpdates(time.Minute)
+
+		require.NoError(t, errors.Join(os.RemoveAll(kept), os.Rename(kept+".volume", kept), os.RemoveAll(removed)))
+		a.restart(func() { a.options.Stores.URLs = keptURLs })
+		require.NoError(t, a.OpenIndex())
+		a.runUpdates(time.Minute)
+		a.requireWhole()
+		require.NotEmpty(t, a.ListStubRanges())
+		require.NoFileExists(t, filepath.Join(a.directory, "history", "kept-stores"))
+	})
+}

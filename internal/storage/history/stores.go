@@ -59,6 +59,8 @@ type storeSet struct {
 	path         string
 	// requiredCopies stores must hold a block before the disk may drop it.
 	requiredCopies int
+	// isCopy is the result of detectCopy.
+	isCopy bool
 	// ctx ends with the History.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -233,6 +235,8 @@ type objectStore struct {
 	isListed, isMarked, isWritable bool
 	// isAlias says that the store may be an earlier one of its set under another name.
 	isAlias bool
+	// isRemoved says that keptStoresFileName lacks the store.
+	isRemoved bool
 
 	mutex                                sync.Mutex
 	listErr, readErr, writeErr, aliasErr error

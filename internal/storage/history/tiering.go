@@ -136,6 +136,7 @@ func (r *tieringRound) listStores() (err error) {
 		if store.isWritable || isRetryDue {
 			r.listStore(store)
 			err = errors.Join(err, r.identifyStore(store))
+			r.markAsShared(store)
 		}
 		if key, isFound := store.drawListedFault(); isFound && isRetryDue { // It may have been repaired in place.
 			r.readFromStore(store, key, false)
@@ -242,7 +243,7 @@ func (r *tieringRound) listHolders(key string) []*objectStore {
 
 // listCopies returns the holders of key that count as a copy each.
 func (r *tieringRound) listCopies(key string) []*objectStore {
-	return excludeAliases(slices.DeleteFunc(r.listHolders(key), func(store *objectStore) bool { return !store.isMarked }))
+	return excludeAliases(slices.DeleteFunc(r.listHolders(key), func(store *objectStore) bool { return !store.isMarked || store.isRemoved }))
 }
 
 func excludeAliases(stores []*objectStore) []*objectStore {
@@ -503,6 +504,10 @@ func (r *tieringRound) dropSegments() error {
 
 // removeIfVerified deletes expired if each of its heights is in verified, or has a stub whose object the round has read back.
 func (r *tieringRound) removeIfVerified(expired *segment, verified []interval.Range) error {
+	if hasChanged, err := r.updateRemovals(); hasChanged || err != nil {
+		clear(r.verifiedKeys)
+		return err
+	}
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
 	for _, stub := range *r.stubs.Load() {

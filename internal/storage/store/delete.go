@@ -14,7 +14,7 @@ import (
 )
 
 // storedFileName matches the names that a Store uses in its subdirectories, with or without a quarantine's prefix.
-var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|receiver-keys|checked|stores|cache|\d+-\d+\.log|\d+\.(spare|snapshot|partial|(a|de)scending\.(open|sealed|damaged|stub)))(\.tmp|\.unreadable)?$`)
+var storedFileName = regexp.MustCompile(`^(\d+-)?(identity|end|receiver-keys|checked|(kept-)?stores|origin|cache|\d+-\d+\.log|\d+\.(spare|snapshot|partial|(a|de)scending\.(open|sealed|damaged|stub)))(\.tmp|\.unreadable)?$`)
 
 // DeleteFiles durably removes the files of a Store that is not open. It keeps the directories, which may be
 // mount points or links, and all other files. The key goes first, so an interruption cannot leave it without its votes.

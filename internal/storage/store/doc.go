@@ -13,6 +13,7 @@
 //	history/checked                        the heights of version 1 whose outcomes are proven
 //	history/HEIGHT.ascending.stub          the headers of blocks that are in the history stores
 //	history/stores, cache                  those stores' URLs, and the blocks last read from them
+//	history/origin, kept-stores            the directory's identity, and the stores that stay during a removal
 //	index/                                 an archive's index of accounts and nonces
 //	quarantine/                            damaged files, which only an operator deletes
 //

@@ -110,8 +110,8 @@ func (r *run) discardMissingHeights() {
 	}
 }
 
-// unservableBlocksPattern matches the refusals of `discard` for blocks that a log has and `up` has not restored, or that a replaced disk may have.
-var unservableBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snapshot leads to the logged block|was replaced without being erased`)
+// unservableBlocksPattern matches the refusals of `discard` for blocks that a log or a quarantine has and `up` has not restored, or that a replaced disk may have.
+var unservableBlocksPattern = regexp.MustCompile(`the (log|quarantine) of \S+ has heights|no snapshot leads to the logged block|was replaced without being erased`)
 
 // branchPattern matches a branch that a refusal of `recover` offers for --keep.
 var branchPattern = regexp.MustCompile(`(?m)^  ([0-9a-f]{64})  height [^(\n]*$`)

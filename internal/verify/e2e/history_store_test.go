@@ -343,6 +343,34 @@ func TestRecoveryReadsNoStoreBesideAnIntactQuorum(t *testing.T) {
 	n.runCommand("recover --yes --force")
 }
 
+func TestRecoveryReadsAStoreUntilItsRemovalHasFinished(t *testing.T) {
+	t.Parallel()
+	for name, isFinished := range map[string]bool{"interrupted": false, "finished": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, kept, removed := newNetwork(t), t.TempDir(), filepath.Join(t.TempDir(), "removed")
+			n.runCommand("up --nodes 4 --accounts %d --history-store %s --history-store %s --durable-store %s", accountCount, kept, removed, shortSchedule)
+			n.waitForVoters("n0 n1 n2 n3")
+			if isFinished {
+				n.runCommand("restart --all --history-store %s --durable-store", kept)
+			} else { // This is refused after it has changed the settings.
+				n.startCommand("restart --all --batch 4 --history-store %s --durable-store", kept).expectExit(1, "--batch")
+			}
+			n.runCommand("down")
+			require.NoError(t, os.RemoveAll(removed))
+			for _, name := range []string{"n0", "n1", "n2"} {
+				require.NoError(t, os.RemoveAll(n.findNode(name).DataDirectory))
+			}
+			if isFinished {
+				n.runCommand("recover --yes --destroyed n0,n1,n2")
+				return
+			}
+			n.startCommand("recover --yes --destroyed n0,n1,n2").expectExit(1, removed+" may hold newer blocks")
+			n.runCommand("recover --yes --destroyed n0,n1,n2,%s", removed)
+		})
+	}
+}
+
 func TestNoCommandMarksTheBareMountPointOfAnUpgradedNetwork(t *testing.T) {
 	t.Parallel()
 	n, directory := newNetwork(t), filepath.Join(t.TempDir(), "store")
