@@ -79,9 +79,10 @@ func TestOpeningThatIsRepeatedDuringOrAfterALoadOpensOneAccount(t *testing.T) {
 			if name != "during" {
 				releaseLoad()
 			}
-			if name == "in another directory" {
+			switch name {
+			case "in another directory":
 				ledger, err = New(agentNetwork{&testNetwork{Network: network.Network, directory: t.TempDir()}, agent})
-			} else if name == "without an agent" {
+			case "without an agent":
 				ledger, err = New(&testNetwork{Network: network.Network, directory: t.TempDir()})
 			}
 			require.NoError(t, err)
