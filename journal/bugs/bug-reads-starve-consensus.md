@@ -14,6 +14,6 @@ other read. Only 32 streams at a time hold a page of over 64 transfers. The othe
 
 **Cost.** A stream's first page has at most 64 transfers. A ninth concurrent read of traces waits, and gets 429 after 2 s. A lone reader's speed was not timed.
 
-**What is left.** Each stream still scans each block by itself, so 1,000 of them fall behind at 30,000 transfers/s. That is the known issue `statement-streams-fall-behind`.
+**What was left.** Each stream still scanned each block by itself, which [a later fix](bug-statement-streams-fall-behind.md) ended.
 
 **Tests.** `TestLargeReadsWaitForTheirCPUBudget`, `TestStatusHasACPUBudgetOfItsOwn` and `TestFewUnreadStatementStreamsHoldALargePage`.
