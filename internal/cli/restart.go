@@ -29,7 +29,7 @@ nodes that join meanwhile get the release too.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Release, "to-release", "", "restart into this release")
-	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 15% of the network, down to 10% while others are down, and half of that under a high load)")
+	flags.IntVar(&options.BatchSize, "batch", 0, "nodes that are down at once (default: 15% of the network, down to 10% while others are down, and 15% of the hosts under a high load)")
 	flags.BoolVar(&options.Force, "force", false, "skip the health checks; with --resync, this quarantines a forked node's history")
 	flags.BoolVar(&options.Resync, "resync", false, "delete each node's key, log and snapshots, so that it syncs from its peers")
 	flags.StringVar((*string)(&options.Verify), "verify", "", "with --all, the `mode` of signature checks from now on: shared, all or budgeted")

@@ -28,6 +28,8 @@ const (
 	minOverlappingBatchSize = 10
 	// In overlapping batches, nodes that do not vote go first only if they are over minIdleShare of the network.
 	minIdleShare = 0.05
+	// The load is high from minLoadedPendingCount pending transfers on, which is about 15,000 a second.
+	minLoadedPendingCount = 4096
 )
 
 // IsLargeBatch reports whether a batch exceeds the default share of the network, as each does in a small one.
@@ -55,7 +57,7 @@ type RestartOptions struct {
 	DestroyedStoreURLs []string
 	// Verify, if set, replaces the network's mode of signature checks.
 	Verify chain.Verification
-	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network, or half of that under a high load.
+	// BatchSize is the number of nodes that are down at once. The default is 10% to 15% of the network, or of its hosts under a high load.
 	BatchSize int
 	// Force skips every health check, and between batches waits only for the nodes' APIs to answer.
 	Force bool
@@ -80,8 +82,8 @@ type Rollout struct {
 	Stragglers []string
 }
 
-// GetDownLimit returns how many of the rollout's nodes may be down at once. Above the signature budget the default is
-// halved, since each start then saturates its machine, and the relay's trees move. See journal/rolling-restarts.md.
+// GetDownLimit returns how many of the rollout's nodes may be down at once. Under a high load a start saturates its
+// machine and slows every validator there, so the default is then a share of the hosts. See journal/faults-at-the-peak.md.
 func (r *Rollout) GetDownLimit(current inventory.Inventory) int {
 	if r.BatchSize > 0 {
 		return r.BatchSize
@@ -91,11 +93,19 @@ func (r *Rollout) GetDownLimit(current inventory.Inventory) int {
 		return !isStraggler[status.Name] && (!status.IsCastingVotes() || status.Reserved != "")
 	}))
 	limit := max(1, int(defaultDownShare*float64(len(present)))-otherCount, int(minBatchShare*float64(len(present))))
-	loaded := collections.Filter(present, func(status inventory.NodeStatus) bool { return status.Detail != nil && status.Detail.ReliesOnVerdicts })
-	if 2*len(loaded) > len(present) {
-		return max(limit/2, min(limit, minOverlappingBatchSize))
+	if hasHighLoad(current) {
+		hosts := collections.BuildSet(collections.Map(present, func(status inventory.NodeStatus) string { return status.Host }))
+		return min(limit, max(int(defaultDownShare*float64(len(hosts))), minOverlappingBatchSize))
 	}
 	return limit
+}
+
+func hasHighLoad(current inventory.Inventory) bool {
+	pendingCount := 0
+	for _, status := range current.Filter(inventory.NodeStatus.IsCastingVotes) {
+		pendingCount += status.Detail.PendingTransfers
+	}
+	return pendingCount >= minLoadedPendingCount
 }
 
 // AllowsOverlap reports whether a batch may begin while earlier nodes still start, within downLimit. The slowest of many
@@ -169,7 +179,7 @@ func (r *Rollout) ChooseBatch(current inventory.Inventory) ([]string, error) {
 	listRank := func(rank int) []inventory.NodeStatus {
 		return collections.Filter(batch, func(status inventory.NodeStatus) bool { return rankNode(status) == rank })
 	}
-	names := inventory.ListNames(r.spreadOverHosts(current, listRank(rank)))
+	names := inventory.ListNames(deferProposerHost(current, r.spreadOverHosts(current, listRank(rank))))
 	maxArchiveCount := max(1, len(current.Filter(func(status inventory.NodeStatus) bool { return status.Archive && status.IsServing() }))/2)
 	switch {
 	case rank == idleRank:
@@ -211,6 +221,31 @@ func (r *Rollout) spreadOverHosts(current inventory.Inventory, nodes []inventory
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b inventory.NodeStatus) int {
 		return cmp.Or(turns[a.Name]-turns[b.Name], countsByHost[b.Host]-countsByHost[a.Host])
 	})
+}
+
+// deferProposerHost moves the proposer, and then the other nodes of its host, to the end of nodes. Under a high load, a start
+// beside it would take the CPU time that it needs for its blocks. Once it stops itself, it hands its role to a host that is done.
+func deferProposerHost(current inventory.Inventory, nodes []inventory.NodeStatus) []inventory.NodeStatus {
+	voteCounts, proposer := map[string]int{}, ""
+	for _, status := range current.Filter(inventory.NodeStatus.IsCastingVotes) {
+		if voteCounts[status.Detail.Proposer]++; voteCounts[status.Detail.Proposer] > voteCounts[proposer] {
+			proposer = status.Detail.Proposer
+		}
+	}
+	index := slices.IndexFunc(current.Nodes, func(status inventory.NodeStatus) bool { return status.Name == proposer })
+	if index < 0 || !hasHighLoad(current) {
+		return nodes
+	}
+	getPosition := func(status inventory.NodeStatus) int {
+		switch {
+		case status.Host != current.Nodes[index].Host:
+			return 0
+		case status.Name == proposer:
+			return 1
+		}
+		return 2
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b inventory.NodeStatus) int { return getPosition(a) - getPosition(b) })
 }
 
 // rotateWithinHosts orders nodes so that consecutive hosts of a site begin with different ones of their nodes. Blocks enter a

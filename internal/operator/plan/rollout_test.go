@@ -75,16 +75,33 @@ func TestDefaultBatchShrinksByTheNodesThatAreDown(t *testing.T) {
 	}
 }
 
-func TestDefaultBatchIsHalvedAboveTheSignatureBudget(t *testing.T) {
-	for nodeCount, expected := range map[int]int{24: 3, 100: 10, 600: 45} {
+func TestDefaultBatchIsAShareOfTheHostsUnderAHighLoad(t *testing.T) {
+	for nodeCount, expected := range map[int]int{24: 3, 100: 10, 600: 22} {
 		current, rollout := buildDenseNetwork(nodeCount)
-		for _, status := range current.Nodes {
-			status.Detail.ReliesOnVerdicts = true
-		}
+		current.Nodes[7].Detail.PendingTransfers = minLoadedPendingCount
 		require.Equal(t, expected, rollout.GetDownLimit(current), "%d nodes", nodeCount)
 		rollout.BatchSize = 20
 		require.Equal(t, 20, rollout.GetDownLimit(current))
 	}
+}
+
+func TestNoNodeStartsBesideTheProposerUnderAHighLoad(t *testing.T) {
+	const proposerIndex = 41
+	current, rollout := buildDenseNetwork(600)
+	proposer := current.Nodes[proposerIndex]
+	for _, status := range current.Nodes {
+		status.Detail.Proposer, status.Detail.PendingTransfers = proposer.Name, 20
+	}
+	current.Nodes[0].Detail.Proposer = "n100" // One node has not heard of the last handover.
+	for !rollout.IsDone[proposer.Name] {
+		for _, status := range current.Filter(func(status inventory.NodeStatus) bool { return status.Host == proposer.Host }) {
+			require.False(t, rollout.IsDone[status.Name], "%s was restarted before the proposer", status.Name)
+		}
+		names, err := rollout.ChooseBatch(current)
+		require.NoError(t, err)
+		maps.Copy(rollout.IsDone, collections.BuildSet(names))
+	}
+	require.GreaterOrEqual(t, len(rollout.IsDone), len(current.Nodes)-3, "the proposer's successor may be on a host that is not done")
 }
 
 func TestArchiveNodeWaitsForOneThatIsStillStarting(t *testing.T) {
