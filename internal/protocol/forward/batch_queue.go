@@ -101,11 +101,37 @@ func (q *batchQueue) getRoom(class ageClass) int {
 	return max(q.limits[class], minRoom) - q.unverified[class].transferCount - q.ready[class].transferCount - q.countRegathering()
 }
 
+// findEqual returns the queued batch that equals batch, or nil. After a change of the route, a batch comes from its
+// collector, and through each validator that had it.
+func (q *batchQueue) findEqual(batch chain.Batch) *queuedBatch {
+	lists := [][]*queuedBatch{q.verifying.batches}
+	for class := range classCount {
+		lists = append(lists, q.unverified[class].batches, q.ready[class].batches)
+	}
+	for _, included := range q.included {
+		lists = append(lists, included.batches)
+	}
+	for _, list := range lists {
+		for _, queued := range list {
+			if len(queued.Verdicts) >= len(batch.Verdicts) && slices.Equal(queued.Transfers, batch.Transfers) {
+				return queued
+			}
+		}
+	}
+	return nil
+}
+
 // admitBatch queues a collector's batch, or refuses all of it.
 func (f *Forwarder) admitBatch(batch *message.Transfers, isVerified bool) message.Ack {
 	q, age, ack := &f.batches, slices.Min(batch.Ages), f.newAck(batch)
 	class, queued := getAgeClass(age), &queuedBatch{chain.Batch{Transfers: batch.Transfers, Verdicts: batch.Verdicts}, f.step.Now - age, f.step.Now, false}
-	switch {
+	switch original := q.findEqual(queued.Batch); {
+	case original != nil:
+		if !f.isProposer() {
+			original.addedAt = f.step.Now
+		} else if original.mayWait {
+			ack.NextHeight = 0
+		}
 	case q.getRoom(class)+maxExcess < len(batch.Transfers):
 		for index := range batch.Transfers {
 			ack.Refused = append(ack.Refused, uint16(index))
@@ -177,10 +203,7 @@ func (f *Forwarder) refreshBatches(parent *consensus.Node) {
 	}
 	var used []*queuedBatch
 	for _, batch := range candidates {
-		if slices.ContainsFunc(batch.Transfers, func(transfer chain.Transfer) bool {
-			state := f.getTransferState(parent, &transfer)
-			return state == ledger.NonceUnused || state == ledger.NonceWaiting
-		}) {
+		if f.needsBlock(parent, batch) {
 			q.ready[getAgeClass(f.step.Now-batch.bornAt)].push(batch)
 		} else {
 			used = append(used, batch)
@@ -189,6 +212,14 @@ func (f *Forwarder) refreshBatches(parent *consensus.Node) {
 	if len(used) > 0 && parent.Height > rootHeight {
 		q.included = append(q.included, includedBatches{parent.ID, parent.Height, used})
 	}
+}
+
+// needsBlock reports whether a descendant of parent could hold a transfer of batch.
+func (f *Forwarder) needsBlock(parent *consensus.Node, batch *queuedBatch) bool {
+	return slices.ContainsFunc(batch.Transfers, func(transfer chain.Transfer) bool {
+		state := f.getTransferState(parent, &transfer)
+		return state == ledger.NonceUnused || state == ledger.NonceWaiting
+	})
 }
 
 // commitBatches forgets the batches of an accepted block, and makes those of its rivals ready again.
@@ -203,7 +234,7 @@ func (q *batchQueue) commitBatches(accepted *consensus.Node) {
 	})
 }
 
-// dropOldBatches drops the old batches of a node that is no proposer. Their collectors still hold them.
+// dropOldBatches drops the old and the decided batches of a node that is no proposer. Their collectors still hold them.
 func (f *Forwarder) dropOldBatches() {
 	q := &f.batches
 	if f.needsBatches() {
@@ -211,7 +242,7 @@ func (f *Forwarder) dropOldBatches() {
 	}
 	for class := range classCount {
 		for _, list := range [...]*batchList{&q.unverified[class], &q.ready[class]} {
-			for len(list.batches) > 0 && f.step.Now-list.batches[0].addedAt > mempool.OverdueAge {
+			for len(list.batches) > 0 && (f.step.Now-list.batches[0].addedAt > mempool.OverdueAge || !f.needsBlock(f.chain.GetRoot(), list.batches[0])) {
 				list.pop()
 			}
 		}
@@ -219,15 +250,17 @@ func (f *Forwarder) dropOldBatches() {
 }
 
 // detourBatch takes a batch that has reached a backup or a former proposer. The node passes it on, and keeps it whole in
-// case it proposes next. In the pool its transfers would lose their verdicts, and every validator would verify them.
-func (f *Forwarder) detourBatch(batch *message.Transfers) {
-	if f.admitBatch(batch, false); batch.Stamp == 0 {
-		return
+// case it proposes next. So its collector need not send it again, unless the node refuses it.
+func (f *Forwarder) detourBatch(batch *message.Transfers) message.Ack {
+	ack := f.admitBatch(batch, false)
+	if batch.Stamp == 0 || len(ack.Refused) > 0 {
+		return ack
 	}
 	if f.sendCopies(*batch, f.proposers, 0); f.step.Now >= f.batches.relaysUntil {
 		// One transfer gives the backup the work for which it expects a block.
 		f.admitTransfers(&message.Transfers{Transfers: batch.Transfers[:1], Ages: batch.Ages[:1]}, false)
 	}
+	return ack
 }
 
 // relayBatches passes the recent batches to the successor that this node's block has named. The collectors send

@@ -247,6 +247,34 @@ func TestBackupKeepsABatchWithVerdictsWholeAndPassesItOn(t *testing.T) {
 	require.Equal(t, []chain.Part{{Count: 100, Verdicts: batch.Verdicts}}, block.Parts)
 }
 
+func TestDuplicateOfAQueuedBatchTakesNoRoom(t *testing.T) {
+	h := newProposingHolder(t)
+	batch := chain.Batch{Transfers: h.newTransfers(100)}
+	firstAck := h.receiveBatch(batch, 0)
+	require.Equal(t, firstAck, h.receiveBatch(batch, 0))
+	_, selection := h.proposeOn(h.Chain.GetTip(), 0)
+	require.Equal(t, []chain.Batch{batch}, selection.Batches)
+}
+
+// A collector does not send a batch again to a backup that has acknowledged it and then takes over.
+func TestBackupRefusesABatchThatItCannotKeep(t *testing.T) {
+	h, acknowledgedCount := newHolder(parttest.New(t, 9)), 0
+	h.Step()
+	var batches []chain.Batch
+	for range 3 * chain.DefaultBlockTransfers / message.TransfersPerMessage {
+		batch := chain.Batch{Transfers: h.newTransfers(message.TransfersPerMessage), Verdicts: []chain.Verdict{{Machine: 1}}}
+		if len(h.receiveBatch(batch, 0).Refused) == 0 {
+			batches, acknowledgedCount = append(batches, batch), acknowledgedCount+len(batch.Transfers)
+		}
+	}
+	require.Less(t, acknowledgedCount, 2*chain.DefaultBlockTransfers)
+
+	h.acceptBlock(t, h.BuildBlock(h.Chain.GetRoot(), chain.Header{}, batches[0].Transfers...))
+	h.Step()
+	batch := chain.Batch{Transfers: h.newTransfers(message.TransfersPerMessage), Verdicts: []chain.Verdict{{Machine: 1}}}
+	require.Empty(t, h.receiveBatch(batch, 0).Refused, "the room of a decided batch")
+}
+
 func TestProposerOverBudgetProposesItsOwnRunAtTheGapLimit(t *testing.T) {
 	const runLength = 2000
 	h := newHolderOverBudget(t, newHolderAtGapLimit(t, 1).Validator)

@@ -134,9 +134,8 @@ func (f *Forwarder) ReceiveTransfers(from chain.ValidatorID, batch *message.Tran
 	switch isBatch := batch.IsBatch && len(batch.Transfers) > 0; {
 	case isBatch && f.isProposer():
 		ack = f.admitBatch(batch, false)
-	case isBatch && (len(batch.Verdicts) > 0 || batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil):
-		ack = f.newAck(batch)
-		f.detourBatch(batch)
+	case isBatch && (len(batch.Verdicts) > 0 || f.verifier.HasHighRate() || batch.Stamp != 0 && f.step.Now < f.batches.relaysUntil):
+		ack = f.detourBatch(batch)
 	default:
 		ack = f.admitTransfers(batch, false)
 		if _, isLimited := f.verifier.GetPlainAllowance(); isLimited {

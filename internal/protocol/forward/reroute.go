@@ -11,7 +11,7 @@ import (
 )
 
 // Above the signature budget, the network has little capacity to spare for the backlog of a failed proposer. So the failure
-// must add no work: collectors go on sealing batches with verdicts, those only change their destination, and no holder
+// must add no work: collectors go on sealing batches, those only change their destination, and no holder
 // takes the gap for a loss. journal/takeover-at-the-peak.md has the measurements.
 
 // followProposers sends the pool again if it has a new destination. A backup keeps the batches that it has got already.
@@ -50,6 +50,7 @@ func (f *Forwarder) followProposers() {
 	})
 	f.relayBatches()
 	f.batches.restartWaits(f.step.Now)
+	f.batches.limits = [classCount]int{recentClass: f.step.Parameters.BlockTransfers}
 }
 
 // abandonPacket ends the wait for an acknowledgement. The entries need a check instead, even those in the tip, which a rival may still replace.
@@ -73,9 +74,9 @@ func (f *Forwarder) isTakingOverBacklog() bool {
 	return f.isSoleProposer() && f.chain.GetTip().GetHeader().Successor != f.step.Self.ID && f.batches.countReady() >= minRoom
 }
 
-// findStreamRoute returns a backup through which batches keep their verdicts, if the stream to a sole proposer has failed.
+// findStreamRoute returns a backup through which batches stay whole, if the stream to a sole proposer has failed.
 func (f *Forwarder) findStreamRoute() (id chain.ValidatorID, found bool) {
-	if !f.verifier.IsOverBudget() || len(f.proposers) != 1 || !f.streams.hasFailed(f.proposers[0]) {
+	if !f.verifier.HasHighRate() || len(f.proposers) != 1 || !f.streams.hasFailed(f.proposers[0]) {
 		return 0, false
 	}
 	for _, slot := range listStandby(f.peers.GetRoles()) {
@@ -96,7 +97,7 @@ type blockGaps struct {
 // isInGap reports whether the next block is late, but no later than a takeover makes it.
 func (f *Forwarder) isInGap() bool {
 	delay := f.step.Now - f.gaps.arrivedAt - f.peers.GetBlockInterval()
-	return f.verifier.IsOverBudget() && delay > f.peers.GetBlockInterval()/2 && delay < f.step.Timing.MaxTakeoverTime
+	return f.verifier.HasHighRate() && delay > f.peers.GetBlockInterval()/2 && delay < f.step.Timing.MaxTakeoverTime
 }
 
 func (f *Forwarder) noteBlockArrival(node *consensus.Node) {

@@ -79,7 +79,7 @@ func (f *Forwarder) sealBatch(entries []*mempool.Entry, class ageClass, hasStrea
 func isSealed(route *mempool.Route) bool { return route.BatchID != 0 && route.Stamp == route.BatchID }
 
 // resealBatches makes the reusable batches wait to be sent again for which isLost holds, if most of their transfers still
-// need a block. New batches would need new verdicts, just when a failure has made every collector resend.
+// need a block. Their receiver could not recognize new batches as duplicates, and those would need new verdicts.
 func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
 	l, tip := &f.pool, f.chain.GetTip()
 	l.reusable = slices.DeleteFunc(l.reusable, func(batch *sealedBatch) bool {
@@ -89,7 +89,7 @@ func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
 		needed := slices.DeleteFunc(slices.Clone(batch.entries), func(entry *mempool.Entry) bool {
 			return !entry.IsTaken() || entry.Route.BatchID != batch.id || f.getEntryState(tip, entry) != ledger.NonceUnused
 		})
-		if 2*len(needed) > len(batch.entries) && getAgeClass(f.step.Now-batch.bornAt) == batch.class {
+		if 2*len(needed) > len(batch.entries) && getAgeClass(f.step.Now-batch.bornAt) == batch.class && (len(batch.verdicts) > 0 || f.hasStreamRoute()) {
 			f.noteSent(needed, f.step.Self.ID, batch.id)
 			for _, entry := range needed {
 				entry.Route.BatchID, entry.Route.PromisedHeight = batch.id, 0
@@ -100,6 +100,15 @@ func (f *Forwarder) resealBatches(isLost func(*sealedBatch) bool) {
 		return true
 	})
 	slices.SortStableFunc(l.sealed, func(a, b *sealedBatch) int { return cmp.Compare(a.id, b.id) })
+}
+
+// hasStreamRoute reports whether the pool's route carries whole batches.
+func (f *Forwarder) hasStreamRoute() bool {
+	if len(f.proposers) == 0 {
+		return false
+	}
+	to, _ := f.choosePoolRoute()
+	return to == f.step.Self.ID || f.usesStream(to)
 }
 
 // dropDecidedBatches forgets the reusable batches whose entries have all left the pool, which frees those too.
@@ -141,7 +150,7 @@ func (f *Forwarder) sendSealed(to chain.ValidatorID, others []chain.ValidatorID)
 				}
 			}
 		}
-		if len(sealed.verdicts) > 0 {
+		if len(sealed.verdicts) > 0 || f.verifier.HasHighRate() && to != f.step.Self.ID {
 			isOld := func(other *sealedBatch) bool { return f.step.Now-other.sentAt >= mempool.OverdueAge }
 			sealed.sentAt, l.reusable = f.step.Now, append(slices.DeleteFunc(l.reusable, isOld), sealed)
 		}

@@ -80,13 +80,13 @@ func (l *streamList) findOrAdd(peer chain.ValidatorID) *stream {
 func (f *Forwarder) prepareStreams() {
 	roles, next, tip := f.peers.GetRoles(), f.peers.GetNextRoles(), f.chain.GetTip()
 	isCollector := len(roles.Proposers) == 1 && slices.ContainsFunc(roles.Collectors, f.peers.IsSelf)
-	isLoaded := f.verifier.IsOverBudget() || tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
+	isLoaded := f.verifier.HasHighRate() || tip.Block != nil && len(tip.Block.Transfers) >= 2*message.TransfersPerDatagram*roles.SenderCount
 	// A large site has few collectors, and each gets its share of a sudden load at once.
 	if f.pool.CountWaiting() >= minStreamedCount || isLoaded && f.pool.Len() > 0 || isCollector {
 		f.probeStreams(roles.Proposers)
 	}
-	// Until a stream to its successor is open, the pool of a failed proposer would trickle in datagrams, without verdicts.
-	if f.verifier.IsOverBudget() && f.pool.Len() > 0 {
+	// Until a stream to its successor is open, the pool of a failed proposer would trickle in datagrams.
+	if f.verifier.HasHighRate() && f.pool.Len() > 0 {
 		f.probeStreams(listStandby(roles))
 	}
 	if isLoaded && next != nil && (f.pool.Len() > 0 || slices.ContainsFunc(next.Collectors, f.peers.IsSelf)) {
@@ -145,9 +145,9 @@ func (f *Forwarder) dropStreams(next *proposer.Roles) {
 
 // usesStream reports whether the pool sends on its stream to peer. A racer that gets only copies acknowledges
 // none of them, so a race keeps to datagrams until all its streams are open, or it has a backlog.
-// Batches that need verdicts do not wait for a probe.
+// At a high rate, batches do not wait for a probe.
 func (f *Forwarder) usesStream(peer chain.ValidatorID) bool {
-	if f.verifier.IsOverBudget() && !f.streams.hasFailed(peer) {
+	if f.verifier.HasHighRate() && !f.streams.hasFailed(peer) {
 		return true
 	}
 	_, hasOverdue := f.pool.HasWaiting(f.step.Now)

@@ -23,9 +23,6 @@ type suitability struct {
 // SetNeedsCommonBuild says whether the load is so high that roles should go to the commonest build.
 func (v *View) SetNeedsCommonBuild(isNeeded bool) { v.suitability.needsCommonBuild = isNeeded }
 
-// IsOverBudget returns the last argument of SetNeedsCommonBuild.
-func (v *View) IsOverBudget() bool { return v.suitability.needsCommonBuild }
-
 // HasUnsuitableBuild reports whether roles should go to the commonest build, and the member in slot runs another.
 func (v *View) HasUnsuitableBuild(slot roster.Slot) bool {
 	return v.suitability.needsCommonBuild && v.GetProfile(slot).Build != v.suitability.commonBuild

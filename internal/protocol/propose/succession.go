@@ -118,7 +118,7 @@ func (p *Proposer) isBehind() bool {
 // change delays a block's transfers, and nothing shows whether the other machine can carry the role.
 func (p *Proposer) keepsRole(successor *candidate) bool {
 	_, slot := p.peers.GetSelf()
-	if !p.peers.IsOverBudget() || p.step.Parameters.ShortTerms || successor == nil || p.peers.HasUnsuitableBuild(slot) {
+	if !p.verifier.HasHighRate() || p.step.Parameters.ShortTerms || successor == nil || p.peers.HasUnsuitableBuild(slot) {
 		return false
 	}
 	// The role adds about one class of load.

@@ -67,14 +67,17 @@ func (v *Verifier) CountsVerdicts() bool { return v.authority != nil }
 // IsOverBudget reports whether new batches get verdicts, if the roster has enough machines. The node's own
 // batches only predict the chain's rate, which saturated machines may keep within the budget. Nobody would then use the verdicts.
 func (v *Verifier) IsOverBudget() bool {
+	return v.authority != nil && v.HasHighRate()
+}
+
+// HasHighRate reports whether the rate of transfers exceeds the signature budget, in any mode. The network then has
+// little capacity to spare for a fault.
+func (v *Verifier) HasHighRate() bool {
 	return v.blockRate.isOver || v.batchRate.isOver && !v.peers.IsSaturated()
 }
 
 // NoteChanges measures the chain's rate.
 func (v *Verifier) NoteChanges(changes *consensus.Changes) {
-	if v.authority == nil {
-		return
-	}
 	for _, node := range changes.Held {
 		// Racers propose the same transfers.
 		v.blockRate.addTransfers(v.step, float64(len(node.Block.Transfers))/float64(v.step.Parameters.Proposers))
