@@ -2,6 +2,7 @@ package system
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/httpclient"
 	"rowena.example/snownet/internal/platform/statefile"
@@ -41,6 +44,11 @@ type accessWorld struct {
 	usesTLS    bool
 	// validClients and revokedClients map a name to its token.
 	validClients, revokedClients map[string]string
+	// validOperators and revokedOperators map a name to a credential for the agents and the API.
+	validOperators, revokedOperators map[string]*credential.Credential
+	// earlierCredentials has each host's credential from before the previous step.
+	earlierCredentials map[*computer]*credential.Credential
+	dialer             httpclient.Dialer
 	// spareHosts maps the name of a valid credential to its host, and revokedHosts that of a revoked one.
 	spareHosts, revokedHosts map[string]*computer
 	nameCount                int
@@ -61,6 +69,7 @@ func runAccessWorld(t *testing.T, seed uint64, run func(*accessWorld)) {
 		a := &accessWorld{
 			world: w, owners: w.operators, operator: w.addComputer("issued"), usesTLS: true,
 			validClients: map[string]string{}, revokedClients: map[string]string{}, spareHosts: map[string]*computer{}, revokedHosts: map[string]*computer{},
+			validOperators: map[string]*credential.Credential{}, revokedOperators: map[string]*credential.Credential{}, dialer: self.GetEnvironment().Transport,
 			// A revoked holder has no reason to verify the node.
 			httpClient: httpclient.NewWithDialer(&http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}, self.GetEnvironment().Transport),
 		}
@@ -108,6 +117,62 @@ func (a *accessWorld) issueClient(owner *computer) (name string) {
 	a.requireSuccess(err)
 	a.validClients[name] = strings.TrimSpace(string(token))
 	return name
+}
+
+// issueOperator issues an operator's or a viewer's credential that no directory uses.
+func (a *accessWorld) issueOperator(owner *computer) {
+	name := a.drawName()
+	file, err := statefile.ReadJSON[struct{ Credential string }](a.issueCredential(owner, drawElement(a.random, "operator", "viewer"), name))
+	a.requireSuccess(err)
+	issued, err := credential.Parse([]byte(file.Credential))
+	if a.requireSuccess(err); err == nil {
+		a.validOperators[name] = issued
+	}
+	if !slices.ContainsFunc(a.listValidHosts(), func(host *computer) bool { return a.canCallAgent(a.validOperators[name], host) }) {
+		a.fail("ACS3", "no agent serves the new %s", name)
+	}
+}
+
+// prepareRotationRecord returns the function which records that a rotation has ended the present credentials of owner's directory and of all operators.
+func (a *accessWorld) prepareRotationRecord(owner *computer) (recordRotation func()) {
+	earlierOwner, ownerErr := credential.Read(filepath.Join(owner.directory, "operator.pem"))
+	earlierHost, hostErr := credential.Read(filepath.Join(owner.directory, "credential.pem"))
+	a.requireSuccess(errors.Join(ownerErr, hostErr))
+	return func() {
+		if a.ctx.Err() == nil {
+			a.revokedOperators["earlier owner "+a.drawName()], a.revokedClients["earlier host "+a.drawName()] = earlierOwner, earlierHost.GetToken()
+		}
+		maps.Copy(a.revokedOperators, a.validOperators)
+		clear(a.validOperators)
+	}
+}
+
+func (a *accessWorld) listValidHosts() []*computer {
+	return filterSlice(a.listHosts(false), func(host *computer) bool {
+		return host.isListed.Load() && !slices.Contains(slices.Collect(maps.Values(a.revokedHosts)), host)
+	})
+}
+
+// canCallAgent reports whether the agent of host serves holder, who does not verify it.
+func (a *accessWorld) canCallAgent(holder *credential.Credential, host *computer) bool {
+	if holder == nil || findAgent(host) == nil {
+		return false
+	}
+	config := holder.ClientTLSConfig()
+	config.InsecureSkipVerify, config.VerifyConnection = true, nil
+	transport := agent.NewTransport(a.dialer, func(string) *tls.Config { return config }, a.httpClient.Timeout)
+	transport.DisableKeepAlives = true
+	_, err := agent.NewClient(&http.Client{Transport: transport}, host.getAgentAddress(), chain.Hash{}).Describe(a.ctx)
+	return err == nil
+}
+
+// rollBackCredential boots host with the policy from before the previous step. After a change of the authority the manual
+// requires a new file instead.
+func (a *accessWorld) rollBackCredential(host *computer) {
+	if earlier := a.earlierCredentials[host]; earlier != nil && earlier.HasSameAuthority(a.readHostCredential(host)) {
+		defer a.turnOff(host)()
+		a.requireSuccess(host.ChangeDisk(func() error { return earlier.Write(vfs.OS{}, filepath.Join(host.directory, "credential-update.pem")) }))
+	}
 }
 
 func (a *accessWorld) installCredential(host *computer, path string) {
@@ -163,10 +228,11 @@ func (a *accessWorld) fillDisk(host *computer) (freeDisk func()) {
 }
 
 // runDisturbed runs a command beside a drawn fault. If it succeeds, it calls recordEffect and checks the result before the
-// fault ends. Otherwise it does so after a repetition without a fault, which must succeed.
+// fault ends. Otherwise it does so after a repetition without a fault, which must succeed. A change of the credentials
+// must name a valid host that is off, and fail.
 func (a *accessWorld) runDisturbed(operator *computer, recordEffect func(), arguments ...string) {
 	endFault, host := func() {}, drawElement(a.random, a.listHosts(false)...)
-	kind := a.random.IntN(6)
+	kind := a.random.IntN(7)
 	switch kind {
 	case 0:
 		endFault = a.turnOff(host)
@@ -174,6 +240,10 @@ func (a *accessWorld) runDisturbed(operator *computer, recordEffect func(), argu
 		endFault = a.fillDisk(host)
 	case 2:
 		endFault = a.disconnect(operator)
+	case 5:
+		if operator != a.operator { // Only an owner's command sends a policy.
+			a.rollBackCredential(host)
+		}
 	}
 	started := a.startCommand(operator, append(slices.Clip(arguments), "--timeout=40s")...)
 	switch kind {
@@ -183,9 +253,14 @@ func (a *accessWorld) runDisturbed(operator *computer, recordEffect func(), argu
 		time.AfterFunc(drawDuration(a.random, 4*time.Second), func() { started.Signal(killSignal) })
 	}
 	hasSucceeded := started.wait()
+	if kind == 0 && arguments[0] == "credential" && slices.Contains(a.listValidHosts(), host) && (hasSucceeded || !strings.Contains(started.getErrorText(), host.getAgentAddress())) {
+		a.fail("ACS2", "%s has exited with status %d and %q while %s was off", started, started.Wait(), started.getErrorText(), host.Name)
+	}
 	if hasSucceeded {
 		recordEffect()
-		a.checkRefusals()
+		if a.checkRefusals(); kind != 2 {
+			a.requireCommand(operator, "transfer", "--from", "1", "--to", "2", "--amount", "1")
+		}
 	}
 	endFault()
 	if !hasSucceeded {
@@ -209,11 +284,19 @@ func (a *accessWorld) getBalanceStatus(target *nodeProcess, scheme, token string
 	return response.StatusCode
 }
 
-// checkRefusals fails if a node serves a revoked holder, or a network with TLS serves without it.
+// checkRefusals fails if a node or an agent serves a revoked holder, or a network with TLS serves without it.
 func (a *accessWorld) checkRefusals() {
 	tokens := maps.Clone(a.revokedClients)
 	for name, host := range a.revokedHosts {
 		tokens[name] = a.readHostCredential(host).GetToken()
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.revokedOperators)) {
+		tokens[name] = a.revokedOperators[name].GetToken()
+		for _, host := range a.listValidHosts() {
+			if a.canCallAgent(a.revokedOperators[name], host) {
+				a.fail("ACS2", "the agent of %s serves the revoked %s", host.Name, name)
+			}
+		}
 	}
 	for _, running := range a.listRunningNodes() {
 		if a.usesTLS && a.getBalanceStatus(running, "http", "") == http.StatusOK {
@@ -246,9 +329,8 @@ func (a *accessWorld) checkService(owner *computer) {
 		Hosts []struct{ Address, Error string }
 	}
 	a.requireCommand(owner, "host", "list").decodeOutput(&report)
-	for _, host := range a.listHosts(false) {
-		isControlled := slices.Contains(report.Hosts, struct{ Address, Error string }{Address: host.getAgentAddress()})
-		if !isControlled && !slices.Contains(slices.Collect(maps.Values(a.revokedHosts)), host) && host.isListed.Load() {
+	for _, host := range a.listValidHosts() {
+		if !slices.Contains(report.Hosts, struct{ Address, Error string }{Address: host.getAgentAddress()}) {
 			a.fail("ACS3", "%s does not control %s: %+v", owner.Name, host.Name, report)
 		}
 	}
@@ -259,7 +341,10 @@ func (a *accessWorld) recordRevocation(name string) {
 		a.revokedClients[name] = token
 	} else if host := a.spareHosts[name]; host != nil {
 		a.revokedHosts[name] = host
+	} else if issued := a.validOperators[name]; issued != nil {
+		a.revokedOperators[name] = issued
 	}
+	delete(a.validOperators, name)
 	delete(a.validClients, name)
 	delete(a.spareHosts, name)
 }
@@ -269,7 +354,10 @@ func (a *accessWorld) drawHolders(owner *computer) []string {
 	for len(a.validClients) < 2 {
 		a.issueClient(owner)
 	}
-	return shuffleSlice(a.random, slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a.validClients)), maps.Keys(a.spareHosts)))))[:2]
+	for len(a.validOperators) < 2 && a.ctx.Err() == nil {
+		a.issueOperator(owner)
+	}
+	return shuffleSlice(a.random, slices.Concat(slices.Sorted(maps.Keys(a.validClients)), a.listSpareNames(), slices.Sorted(maps.Keys(a.validOperators))))[:2]
 }
 
 // revokeConcurrently repeats each command that fails, as its error advises.
@@ -315,15 +403,23 @@ func (a *accessWorld) restoreBackup(owner *computer, rotates bool) {
 	a.removeRevokedHosts(owner)
 	a.requireCommand(owner, "backup", location)
 	a.requireCommand(owner, "down", "--delete")
+	recordEffect := func() {}
 	if rotates {
+		recordEffect = a.prepareRotationRecord(owner)
 		a.requireCommand(owner, "credential", "rotate")
 	}
-	a.requireCommand(owner, "restore", location, "--hosts", a.writeHostsFile(owner), "--nodes", fmt.Sprint(validatorHostCount))
+	a.runDisturbed(owner, recordEffect, "restore", location, "--hosts", a.writeHostsFile(owner), "--nodes", fmt.Sprint(validatorHostCount))
+	// A spare host may have got the node of a failed one. No revocation reaches a node on the revoked host itself.
+	maps.DeleteFunc(a.spareHosts, func(_ string, host *computer) bool { return a.countNodesOn(host) > 0 })
 	a.attachOthers(owner)
 }
 
 func (a *accessWorld) runAccessStep() {
-	owner := drawElement(a.random, a.owners...)
+	owner, credentials := drawElement(a.random, a.owners...), map[*computer]*credential.Credential{}
+	for _, host := range a.listHosts(false) {
+		credentials[host] = a.readHostCredential(host)
+	}
+	defer func() { a.earlierCredentials = credentials }()
 	if a.random.IntN(3) == 0 {
 		a.divergeOffline(a.findOtherOwner(owner))
 	}
@@ -334,13 +430,17 @@ func (a *accessWorld) runAccessStep() {
 	case 2:
 		a.revokeConcurrently(a.drawHolders(owner))
 	case 3:
-		if a.random.IntN(2) == 0 {
-			a.runDisturbed(owner, func() {}, "credential", "rotate")
+		if recordRotation := a.prepareRotationRecord(owner); a.random.IntN(2) == 0 {
+			a.runDisturbed(owner, recordRotation, "credential", "rotate")
 		} else {
 			turnOn := a.turnOff(drawElement(a.random, a.listHosts(false)...))
 			a.startCommand(owner, "credential", "rotate").wait() // It fails unless that host is revoked.
 			turnOn()
-			a.runDisturbed(owner, func() {}, drawElement(a.random, []string{"credential", "sync"}, []string{"up"})...)
+			if a.random.IntN(2) == 0 {
+				a.runDisturbed(owner, recordRotation, "credential", "sync")
+			} else { // 'up' also succeeds beside a spare host that is off again.
+				a.runDisturbed(owner, func() { clear(a.validOperators) }, "up")
+			}
 		}
 		a.attachOthers(owner)
 	case 4:
