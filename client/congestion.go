@@ -7,10 +7,10 @@ import "time"
 const (
 	// A Pool counts as congested for congestionMemory after a transfer has found no node with room.
 	congestionMemory = time.Second
-	// Its load is excessive once the outstanding transfers have grown by over 1/excessDivisor of the decisions in each of
-	// minExcessIntervals. An interval exceeds the time between two blocks.
-	excessInterval                    = 400 * time.Millisecond
-	excessDivisor, minExcessIntervals = 4, 3
+	// Its load is excessive once it has been congested for minExcessIntervals without a new minimum of its outstanding
+	// transfers, and until it reaches that minimum again. An interval exceeds the time between two blocks.
+	excessInterval     = 400 * time.Millisecond
+	minExcessIntervals = 3
 )
 
 type congestionState struct {
@@ -18,8 +18,8 @@ type congestionState struct {
 	// The current interval ends at intervalEnd. It began with priorOutstanding transfers, and has had decisionCount decisions.
 	intervalEnd                     time.Duration
 	priorOutstanding, decisionCount int
-	// excessCount is the number of intervals in a row in which the load has exceeded the decisions.
-	excessCount int
+	// excessCount intervals with decisions have ended since the Pool had only minOutstanding transfers, or was not congested.
+	excessCount, minOutstanding int
 }
 
 // updateExcess ends the current interval, if that is due. A stall is no excess: its end decides far more than is submitted.
@@ -27,8 +27,13 @@ func (p *Pool) updateExcess(now time.Duration) {
 	if now < p.intervalEnd {
 		return
 	}
-	if p.excessCount++; p.decisionCount == 0 || p.stats.Outstanding-p.priorOutstanding <= p.decisionCount/excessDivisor {
-		p.excessCount = 0
+	switch {
+	case now >= p.congestedUntil || p.stats.Outstanding < p.minOutstanding:
+		p.excessCount, p.minOutstanding = 0, p.stats.Outstanding
+	case p.decisionCount == 0:
+		p.minOutstanding += p.stats.Outstanding - p.priorOutstanding
+	default:
+		p.excessCount++
 	}
 	p.intervalEnd, p.priorOutstanding, p.decisionCount = now+excessInterval, p.stats.Outstanding, 0
 }

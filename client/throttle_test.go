@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,6 +60,20 @@ func TestLastingOverloadKeepsAnAccountInOrderAndResendsNothing(t *testing.T) {
 	require.Greater(t, len(s.records)-s.stats.Outstanding, 18*capacity)
 	require.Less(t, countGaps(), 50)
 	require.Less(t, s.countDuplicates(), capacity/5)
+}
+
+func TestSlightOverloadKeepsAnAccountInOrder(t *testing.T) {
+	const capacity = 5000
+	s := newScript(t, 5, 0)
+	for _, peer := range s.peers {
+		peer.capacity = 600
+	}
+	s.rate, s.capacity = capacity*6/5, capacity
+	s.advance(30 * time.Second)
+	firstOpen := slices.IndexFunc(s.records, func(submitted *record) bool { return submitted.latency == time.Hour })
+	overtakingCount := len(s.records) - s.stats.Outstanding - firstOpen
+	require.Greater(t, s.stats.Outstanding, 5*capacity)
+	require.Less(t, overtakingCount, capacity)
 }
 
 func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
