@@ -65,6 +65,8 @@ var (
 		"replay-log":               operators,
 		"generate-stage":           operators,
 		"list-logged":              operators,
+		"list-quarantined":         operators,
+		"pending-openings":         operators,
 		"list-unrecorded":          readers,
 		"list-unwritable":          operators,
 		"copy-to-kept-stores":      operators,
