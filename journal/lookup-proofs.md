@@ -35,7 +35,7 @@ Four validators on two cores carry 15,000 new transfers a second, beside repeats
 | 5,000/s | A busy peer doubles the interval | 0 | 1.02 s | 380/s | 7.3 s, after 503 |
 | 5,000/s | Final | 0 | 0.86 s | 530/s | 1.6 s |
 
-**What failed.** At first each refusal doubled a node's interval. A node was refused several times before the archive's queue had drained, overshot, and its look-ups timed out in its own queue. Now a refusal adds half, and counts once in 25 ms.
+**What failed.** At first each refusal doubled a node's interval. A node was refused several times before the archive's queue had drained, overshot, and its look-ups timed out in its own queue. Now a refusal adds half, and counts once in 25 ms. It also counts only if no other peer answers, or one archive with a stalled disk would slow the look-ups at all others.
 
 ## What remains
 

@@ -74,7 +74,12 @@ func (c *Client) FindNonceUse(ctx context.Context, unsearched []interval.Range, 
 		} else if err := c.throttle.waitForTurn(ctx); err != nil {
 			return NonceReport{}, err
 		}
-		if report, err := c.askPeersForUse(ctx, unsearched, key); !errors.Is(err, p2p.ErrBusy) || !clock.Sleep(ctx, busyRetryInterval) {
+		startedAt := time.Now()
+		report, err := c.askPeersForUse(ctx, unsearched, key)
+		if !errors.Is(err, p2p.ErrBusy) {
+			return report, err
+		}
+		if c.throttle.recordBusyPeer(startedAt); !clock.Sleep(ctx, busyRetryInterval) {
 			return report, err
 		}
 	}
@@ -138,7 +143,7 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 			}
 		}
 	}
-	if busyErr != nil {
+	if busyErr != nil && c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)) != nil {
 		return merged, busyErr
 	}
 	if merged, err = c.askHoldersForUse(ctx, unsearched, key, merged); merged.Use != nil || errors.Is(err, p2p.ErrBusy) {

@@ -149,3 +149,35 @@ func TestBatchFromManySmallBlocksOfADistantArchiveIsAnsweredInTime(t *testing.T)
 		require.Less(t, lookUpInParallel(t, slices.Repeat([]*Client{p.node.client}, workerCount), lookupCount, 1), 26*time.Second)
 	})
 }
+
+func (p *testPeer) refuseLookups() {
+	p.Handle(methodNonce, func(context.Context, chain.ValidatorID, []byte) ([]byte, error) { return nil, errTooManyLookups })
+}
+
+func TestBusyArchiveDoesNotSlowLookupsAtAnother(t *testing.T) {
+	const lookupCount = 200
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c, heights := newChainWithSnapshotSize(lookupCount, 0, 1), interval.Range{First: 1, Last: lookupCount}
+		busy, idle, node := network.addArchive(c, heights), network.addArchive(c, heights), network.addPeer(c, lookupCount, lookupCount)
+		busy.refuseLookups()
+		startedAt := time.Now()
+		for nonce := uint64(1); nonce < lookupCount; nonce++ {
+			node.client.recordFailure(idle.ID) // The busy peer is asked first.
+			report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(lookupCount), chain.NonceKey{Nonce: nonce})
+			require.NoError(t, err)
+			require.NotNil(t, report.Use)
+		}
+		require.Less(t, time.Since(startedAt), 2*lookupCount*minLookupInterval)
+	})
+}
+
+func TestBusyPeerDoesNotHideACompleteSearch(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(19, 0)
+		_, busy, node := network.addArchive(c, interval.Range{First: 1, Last: 19}), network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+		busy.refuseLookups()
+		report, err := node.client.FindNonceUse(newReadContext(t), listHeightsUpTo(14), chain.NonceKey{Nonce: 99})
+		require.NoError(t, err)
+		require.Nil(t, report.Use)
+	})
+}

@@ -70,7 +70,8 @@ func (t *lookupThrottle) getInterval() time.Duration {
 	return max(time.Duration(float64(t.raisedInterval)*math.Exp2(-float64(time.Since(t.raisedAt))/float64(lookupIntervalHalfLife))), minLookupInterval)
 }
 
-// recordBusyPeer takes the refusal of a look-up that began at startedAt. It counts only once the peer's queue has had time to follow the last one.
+// recordBusyPeer takes a refused look-up that began at startedAt, and that no other peer answered.
+// It counts only once the peer's queue has had time to follow the last one.
 func (t *lookupThrottle) recordBusyPeer(startedAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

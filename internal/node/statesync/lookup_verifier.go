@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -153,12 +152,7 @@ func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key
 
 // fetchNonceReport returns peer's report on key. It returns errUnverifiedReport unless the report is about
 // key, and its Use is in a proven ancestor of this node's head.
-func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (report NonceReport, err error) {
-	defer func(startedAt time.Time) {
-		if errors.Is(err, p2p.ErrBusy) {
-			c.throttle.recordBusyPeer(startedAt)
-		}
-	}(time.Now())
+func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
 	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
 	reply, err := callJSON[struct {
 		NonceReport
@@ -167,7 +161,7 @@ func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, k
 	if err != nil {
 		return NonceReport{}, err
 	}
-	report = reply.NonceReport
+	report := reply.NonceReport
 	switch err := json.Unmarshal(reply.EncodedUse, &report.Use); {
 	case err != nil:
 		return NonceReport{}, fmt.Errorf("%w: the field \"use\" from %s: %w", errUnverifiedReport, report.Name, err)
