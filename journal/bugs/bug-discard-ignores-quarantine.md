@@ -10,4 +10,4 @@ Found by models that read [the guard](bug-discard-ignores-disks.md).
 
 **Cost.** `discard` needs `--force` beside a validator without an agent, and if a quarantine has an abandoned branch at those heights.
 
-**Tests.** `TestDiscardAccountsForDisksThatServeNoBlock`, `TestDiscardDoesNotTakeAnUnreadLogForAnEmptyOne` and `TestUpArchivesTheHistoryBelowLoggedBlocksThatCannotBeReplayed`. No test covers the timeout.
+**Tests.** `TestDiscardAccountsForDisksThatServeNoBlock`, `TestDiscardDoesNotTakeAnUnreadLogForAnEmptyOne` and `TestLoggedBlocksThatCannotBeReplayedHideNoLowerHistory`. No test covers the timeout.

@@ -109,6 +109,7 @@ func TestOrderedReplayFundsTheFeeAccountWithEarlierFees(t *testing.T) {
 	network.mutex.Unlock()
 	_, rows := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, contents.String()), Ordered: true})
 	require.Equal(t, results.Accepted, rows[2].Status)
+	require.Greater(t, rows[2].Height, rows[1].Height)
 	heights := map[uint64]bool{}
 	for _, row := range rows[3:] {
 		heights[row.Height] = true

@@ -71,7 +71,7 @@ func TestUpArchivesTheBlocksThatOnlyTheLogOfADrainedNodeHolds(t *testing.T) {
 }
 
 // The drained node has heights 1 to 29 in its history, and 41 to 49 in a log to which no snapshot leads.
-func TestUpArchivesTheHistoryBelowLoggedBlocksThatCannotBeReplayed(t *testing.T) {
+func TestLoggedBlocksThatCannotBeReplayedHideNoLowerHistory(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, UpOptions{NodeCount: 2})
 	_, err := Drain(t.Context(), network, selectNames("n0"))
@@ -94,14 +94,12 @@ func TestUpArchivesTheHistoryBelowLoggedBlocksThatCannotBeReplayed(t *testing.T)
 		}
 		return opened.Log.SyncLogEnd()
 	}))
-	for _, heights := range []interval.Range{{First: 30, Last: 35}, {First: 50, Last: 60}} {
-		storeExecutedChain(t, network, statuses[1].DataDirectory, heights, chain.Header{})
-	}
-	require.NoError(t, statefile.Write(vfs.OS{}, filepath.Join(statuses[1].DataDirectory, hosttest.NoBackfillFileName), nil))
-	runUp(t, network)
-	ranges, err := history.ListIntactRanges(t.Context(), statuses[1].DataDirectory)
+	missing := inventory.Heights{{First: 1, Last: 29}, {First: 36, Last: 49}}
+	height, err := findHeldGapEnd(t.Context(), network, statuses[0].Node, missing)
 	require.NoError(t, err)
-	require.Equal(t, []interval.Range{{First: 1, Last: 35}, {First: 50, Last: 60}}, interval.Merge(ranges))
+	require.EqualValues(t, 29, height)
+	_, err = findHeldGapEnd(t.Context(), network, statuses[0].Node, missing[1:])
+	require.ErrorContains(t, err, "no snapshot leads to the logged block")
 }
 
 func TestDiscardDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
