@@ -24,10 +24,23 @@ The first merge let a retired authority only restrict access. `TestAccessSeeds` 
 directory turned TLS back on, and it would have dropped another directory's clients. A rotation that has reached no host now starts from the hosts' policy.
 One of 24 seeds showed that such a rotation could also reuse a generation's number, and 1 of 100 that the wrong authority judged the policy.
 
+## What the seeds check
+
+`TestAccessSeeds` draws revocations of clients, operators, viewers and hosts, rotations, switches of TLS and restores, by two owners and an issued operator. Beside each, a host is
+off, full or booted with an earlier policy, or the command is cut off, killed or crashed. Each of these planted bugs fails it:
+
+| Planted bug | Seeds that fail |
+| --- | --- |
+| An agent ignores revoked names | 2 of 4 |
+| A host's revocation keeps the secrets | 3 of 4 |
+| A command exits with 0 although a host lacks the change | 1 of 4 |
+| The owner does not trust a retired authority at an outdated host | 4 of 6 |
+| A rotation ends with TLS off | 4 of 4 |
+
 ## Costs
 
 On six validators of both releases, with agents of both, three shared cores and 300 transfers/s, the slowest transfer took 229 ms during a host's revocation and
-233 ms during a rotation, in one run each. Release 4's own `credential` commands drop the policy's new fields, so one may fail once and ask to be run again.
+233 ms during a rotation, in one run each. A later run on two cores had 197 ms and 196 ms, and 191 ms and 96 ms once all were upgraded. Release 4's own `credential` commands drop the policy's new fields, so one may fail once and ask to be run again.
 
 The memory of account changes is still not counted. At the default limits clients can make 6.4 million changes, or over 1.1 GB on each validator, so counting the
 worst case would refuse four validators on a host of 4 GB. A bound needs a new consensus limit, or the key table on disk.

@@ -14,6 +14,6 @@ Found by the [system test](../system-test.md), mostly in new seeds.
 The last two are also limits of the product, which remain. Their corrections narrow a check, so each has an expected failure.
 
 - `TestPoolFindsANewNodeAfterAllKnownNodesHaveMoved`: a Pool that loses every address that it knows cannot find a node that joined in the last 10 s.
-- `TestDrainOfAnUnmountedNodeThatAnotherDirectoryHasAdded`: a directory learns of nodes from their hosts and the roster, so it cannot drain an evicted node that it has never seen. The directory that added the node can.
+- `TestDrainOfANodeOnADeadHostThatAnotherDirectoryHasAdded`: a directory learns of nodes from their hosts and the roster, so it cannot drain an evicted node that it has never seen. The directory that added the node can.
 
 Seed 99 failed once for another race of the test. A running node stops about a second after its label is deleted, and the remedies had ended by then. The action now waits for that check.

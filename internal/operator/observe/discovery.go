@@ -207,8 +207,9 @@ func (d *Discovery) findAgent(ctx context.Context, node inventory.Node) (address
 }
 
 // findUnlistedNodes returns the undrained nodes that an agent has started and that s lacks. found has
-// the members that the discovery located, which may be newer than reports.
-func findUnlistedNodes(s *spec.State, reports map[string][]host.NodeStatus, found []inventory.NodeStatus) (unlisted []spec.NodeEntry) {
+// the members that the discovery located, which may be newer than reports. A node whose record is unavailable
+// may be a stale copy or half deleted, so it counts only if the operator has named it in isNamed.
+func findUnlistedNodes(s *spec.State, reports map[string][]host.NodeStatus, found []inventory.NodeStatus, isNamed map[string]bool) (unlisted []spec.NodeEntry) {
 	isListed := collections.BuildSet(collections.Map(s.Nodes, func(entry spec.NodeEntry) string { return entry.Name }))
 	addNode := func(node inventory.Node) {
 		if !isListed[node.Name] && node.IsPresent() && !node.Unmanaged && node.Host != inventory.LocalHost {
@@ -223,6 +224,13 @@ func findUnlistedNodes(s *spec.State, reports map[string][]host.NodeStatus, foun
 		for _, report := range reports[address] {
 			if report.WasStarted && !s.IsStoppedSupersededCopy(address, report) {
 				addNode(spec.BuildEntry(address, report).Node)
+			}
+		}
+	}
+	for _, record := range s.Hosts {
+		for _, report := range reports[record.Address] {
+			if report.Site == "" && isNamed[report.Name] && !s.Registry.Deleted.Contains(report.Name) && !s.IsStoppedSupersededCopy(record.Address, report) {
+				addNode(inventory.Node{Name: report.Name, Site: cmp.Or(record.Site, spec.FormatSiteName(0)), Host: record.Address, State: inventory.Active})
 			}
 		}
 	}

@@ -184,7 +184,7 @@ func (o *Observer) QueryNodes(ctx context.Context, names []string, limits Status
 			observed.RegistryDigests[address] = digest
 		}
 	}
-	unlisted := findUnlistedNodes(current, reports, found)
+	unlisted := findUnlistedNodes(current, reports, found, isNamed)
 	if err := o.adoptNodes(ctx, unlisted); err != nil {
 		o.ReportProgress("record the nodes that another operator has added: %v", err)
 	}
