@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
@@ -200,6 +201,10 @@ const ArchiveFileName = "archives"
 // PromotedFileName is an empty file beside the control file that gives a managed node the archive role. No node writes it.
 const PromotedFileName = "promoted"
 
+// SharedModeFileName is an empty file beside the control file that makes an empty Config.Verify mean chain.VerifyShared.
+// A host writes it in place of that value, with which release 4 would not start after a rollback.
+const SharedModeFileName = "verify-shared"
+
 // HostRecordFileName exists beside the control file if a host manages the node, and so writes that file.
 const HostRecordFileName = "record.json"
 
@@ -229,6 +234,8 @@ type RuleRequest struct {
 func (c Config) GetVerification() chain.Verification {
 	if c.Machine == "" && c.Verify == chain.VerifyBudgeted {
 		return chain.VerifyAll
+	} else if c.Verify == "" && c.ControlFile != "" && statefile.Exists(filepath.Join(filepath.Dir(c.ControlFile), SharedModeFileName)) {
+		return chain.VerifyShared
 	}
 	return c.Verify
 }

@@ -142,6 +142,12 @@ func (l *Local) writeConfig(current *record, config nodeconfig.Config) error {
 	} else if l.options.EmulatesMachines && config.Verify == chain.VerifyBudgeted {
 		config.Machine = "validator " + config.Name
 	}
+	if config.Verify == chain.VerifyShared {
+		if err := statefile.Write(l.Environment.Files, current.getPath(nodeconfig.SharedModeFileName), nil); err != nil {
+			return err
+		}
+		config.Verify = ""
+	}
 	config.CredentialFile, config.CredentialUpdateFile = l.options.CredentialFile, l.options.CredentialUpdateFile
 	if config.SnapshotFile != "" {
 		config.SnapshotFile = l.getPath(snapshotsDirectoryName, filepath.Base(config.SnapshotFile))

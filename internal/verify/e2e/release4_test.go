@@ -289,3 +289,21 @@ func TestUpRefusesAStoppedRelease4NodeAfterATransferWithAReceiverKey(t *testing.
 	}
 	knownissue.ExpectFailure(t, "up-starts-release-4-after-receiver-keys", violation)
 }
+
+func TestNetworkOfRelease4KeepsVerifyAllAndRollsBackFromShared(t *testing.T) {
+	n := newRelease4Network(t)
+	expectMode := func(mode string) {
+		n.waitForStatus("n0 n1 n2", "verify "+mode, func(status client.Status) bool { return status.Voting && status.Verify == mode })
+	}
+	n.runRelease4("up --nodes 3 --accounts 100 --verify all")
+	n.runRelease4("down")
+	n.runCommand("release add next %s", binaryPath)
+	n.runCommand("up --to-release next")
+	expectMode("all")
+	n.runCommand("down")
+	n.runCommand("up --verify shared")
+	expectMode("shared")
+	n.runCommand("down")
+	n.runCommand("up --to-release default")
+	expectMode("all")
+}
