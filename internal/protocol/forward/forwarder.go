@@ -240,6 +240,7 @@ func (f *Forwarder) Step() {
 		f.expirePackets(l)
 		f.checkEntries(l)
 	}
+	f.checkCollectors()
 	f.sendPending()
 	f.prepareStreams()
 	f.sendPooled(false)

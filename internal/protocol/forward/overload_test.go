@@ -68,6 +68,7 @@ func (h *holder) extendChain(t *testing.T, flags chain.BlockFlags) {
 
 type sentBatch struct {
 	message.Transfers
+	to         chain.ValidatorID
 	isStreamed bool
 }
 
@@ -77,10 +78,10 @@ func (h *holder) run(duration time.Duration, respond func(sentBatch, *message.Ac
 		if h.Step(); len(h.Output.VerifyTransfers) > 0 {
 			h.ConfirmTransfers(nil)
 		}
-		readBatch := func(payload []byte, isStreamed bool) {
+		readBatch := func(to chain.ValidatorID, payload []byte, isStreamed bool) {
 			reader := wire.NewReader(payload)
 			if kind, _ := message.ReadHeader(&reader); kind == message.KindTransfers {
-				batch := sentBatch{message.ReadTransfers(&reader), isStreamed}
+				batch := sentBatch{message.ReadTransfers(&reader), to, isStreamed}
 				if ack := (message.Ack{Stamp: batch.Stamp}); batch.Stamp != 0 && (respond == nil || respond(batch, &ack)) {
 					h.NoteAck(ack)
 				}
@@ -89,10 +90,10 @@ func (h *holder) run(duration time.Duration, respond func(sentBatch, *message.Ac
 		}
 		output := h.PopOutput()
 		for _, datagram := range output.Datagrams {
-			readBatch(datagram.Payload, false)
+			readBatch(datagram.To, datagram.Payload, false)
 		}
 		for _, sent := range output.Messages {
-			readBatch(sent.Prefix, true)
+			readBatch(sent.To, sent.Prefix, true)
 		}
 	}
 	return batches

@@ -92,6 +92,9 @@ type blockGaps struct {
 	// The block at height arrived at arrivedAt. resumedAt is the arrival of the last one that followed a gap.
 	height               uint64
 	arrivedAt, resumedAt time.Duration
+	// probedCollectors have been probed since that block. checkCollectors last ran at checkedAt.
+	probedCollectors []chain.ValidatorID
+	checkedAt        time.Duration
 }
 
 // isInGap reports whether the next block is late, but no later than a takeover makes it.
@@ -107,12 +110,35 @@ func (f *Forwarder) noteBlockArrival(node *consensus.Node) {
 	if f.isInGap() && f.step.Now-f.gaps.arrivedAt > f.peers.GetBlockInterval()+f.step.Timing.MaxLateness {
 		f.gaps.resumedAt = f.step.Now
 	}
-	f.gaps.height, f.gaps.arrivedAt = node.Height, f.step.Now
+	f.gaps.height, f.gaps.arrivedAt, f.gaps.probedCollectors = node.Height, f.step.Now, nil
 }
 
 // isDelayedByGap reports whether a gap between blocks explains why entry is in none.
 func (f *Forwarder) isDelayedByGap(l *link, entry *mempool.Entry) bool {
 	return f.isInGap() || entry.Route.SentAt < f.gaps.resumedAt && f.step.Now < f.gaps.resumedAt+f.getInclusionTimeout(l, entry)
+}
+
+// checkCollectors uses a gap to find the collectors that have failed together with the proposer, so that their transfers reach
+// the backup with the others. Each one that has acknowledged a transfer which is in no block gets it again as a probe.
+func (f *Forwarder) checkCollectors() {
+	l, gaps, interval := &f.pending, &f.gaps, f.step.Timing.CollectorInterval
+	dueAt := max(gaps.arrivedAt+3*f.peers.GetBlockInterval()/2, gaps.checkedAt) + interval
+	if l.Len() == 0 || !f.verifier.HasHighRate() || !f.step.AwaitDeadline(dueAt) || !f.isInGap() {
+		return
+	}
+	gaps.checkedAt = f.step.Now
+	f.step.WakeAt(f.step.Now + interval)
+	for entry := range l.All() {
+		switch route := &entry.Route; {
+		case !entry.IsTaken() || route.To == 0 || route.To == f.step.Self.ID || route.Stamp != 0 || route.IsProposed || f.isCrowdedOut(l, entry):
+		case !f.peers.IsResponsive(route.To):
+			f.step.Counters.ResentTransfers++
+			l.Requeue(f.step.Now, entry)
+		case !slices.Contains(gaps.probedCollectors, route.To):
+			gaps.probedCollectors = append(gaps.probedCollectors, route.To)
+			f.sendEntries(l, []*mempool.Entry{entry}, route.To, nil)
+		}
+	}
 }
 
 // hasCollectorFailed reports whether entry was acknowledged by a collector that is now suspected.
