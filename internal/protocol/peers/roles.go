@@ -182,6 +182,13 @@ func (v *View) IsFenced(id chain.ValidatorID) bool {
 	return demotion.isFencing && v.step.Now-demotion.At < v.step.Timing.FenceTime
 }
 
+// EndFence returns its role to id, which IsFenced.
+func (v *View) EndFence(id chain.ValidatorID) {
+	demotion := v.demotions[id]
+	demotion.isFencing = false
+	v.demotions[id] = demotion
+}
+
 // RefusesBlocksFrom reports whether the node takes no blocks from id itself, so that those of a fenced proposer cannot race
 // the backup's. That is no more than a delay, and so is safe. But a validator that has locked its own block votes for no
 // rival, so the fence holds only while the other live members are a quorum.

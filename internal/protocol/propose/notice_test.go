@@ -26,6 +26,25 @@ func TestOwnUnrelayedBlocksDoNotOutdateANotice(t *testing.T) {
 	}
 }
 
+func TestNoticeHasTheSameEffectBeforeAndAfterTheBlocksThatOutdateIt(t *testing.T) {
+	for blockCount, isFenced := range map[int]bool{3: true, 4: false} {
+		for earlierCount := range blockCount + 1 {
+			b := newBackup(t, 9)
+			attachBlocks := func(count int) {
+				for range count {
+					b.AttachBlock(b.BuildBlock(b.Chain.GetTip(), chain.Header{Proposer: b.incumbent, Successor: b.incumbent}))
+					b.proposer.NoteChanges(new(b.Chain.TakeChanges()))
+				}
+			}
+			attachBlocks(earlierCount)
+			b.proposer.ReceiveNotice(&chain.Header{Flags: chain.FlagNotice | chain.FlagUnresponsive, Successor: b.incumbent})
+			attachBlocks(blockCount - earlierCount)
+			b.Peers.Refresh()
+			require.Equal(t, isFenced, b.Peers.GetID(b.Peers.GetRoles().Proposers[0]) != b.incumbent, "%d of %d blocks preceded the notice", earlierCount, blockCount)
+		}
+	}
+}
+
 func TestRefutedNoticeExcusesLatenessForAWhile(t *testing.T) {
 	b := newBackup(t, 3)
 	b.proposer.NoteRefutedNotice()

@@ -20,6 +20,7 @@ import (
 // NoteChanges follows the arriving blocks, and demotes the proposers of invalid ones.
 func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	p.arrivals.noteBlocks(changes.Held)
+	p.endOutdatedFence()
 	for _, node := range changes.Held {
 		if node.Block.Proposer == p.detector.incumbent {
 			p.detector.heldHeight = max(p.detector.heldHeight, node.Height)
@@ -43,19 +44,40 @@ func (p *Proposer) isExcused(fault chain.BlockFlags) bool {
 
 // ReceiveNotice demotes the proposer that a backup's notice names, unless the chain has moved on since.
 func (p *Proposer) ReceiveNotice(notice *chain.Header) {
-	fault, lifetime := peers.Unresponsive, p.countLifetimeBlocks()
+	fault := peers.Unresponsive
 	switch {
 	case notice.Flags.Has(chain.FlagOmitting):
-		fault, lifetime = peers.Omitting, 2*lifetime
+		fault = peers.Omitting
 	case notice.Flags.Has(chain.FlagSilent):
-		fault, lifetime = peers.Silent, 1
+		fault = peers.Silent
+	}
+	if !p.isOutdated(fault, notice.Height) && !p.isExcused(notice.Flags) {
+		p.peers.Demote(notice.Successor, fault, notice.Height)
+	}
+}
+
+// isOutdated reports whether the chain has moved on since a notice for fault at noticeHeight.
+func (p *Proposer) isOutdated(fault peers.Fault, noticeHeight uint64) bool {
+	lifetime := p.countLifetimeBlocks()
+	switch fault {
+	case peers.Omitting:
+		lifetime *= 2
+	case peers.Silent:
+		lifetime = 1
 	}
 	height := p.chain.GetTip().Height
 	if !p.fetcher.CanRelay() {
 		height = p.chain.GetRoot().Height // The blocks above it may be its own, which reach nobody.
 	}
-	if notice.Height+lifetime >= height && !p.isExcused(notice.Flags) {
-		p.peers.Demote(notice.Successor, fault, notice.Height)
+	return height > noticeHeight+lifetime
+}
+
+// endOutdatedFence makes the effect of a notice independent of whether it arrived before or after the blocks that
+// outdate it. Otherwise the validators that lagged would send their transfers to a backup that never proposes.
+func (p *Proposer) endOutdatedFence() {
+	incumbent := p.chain.GetTip().GetHeader().Successor
+	if demotion, _ := p.peers.FindDemotion(incumbent); incumbent != p.step.Self.ID && p.peers.IsFenced(incumbent) && p.isOutdated(demotion.Fault, demotion.Height) {
+		p.peers.EndFence(incumbent)
 	}
 }
 
