@@ -153,6 +153,9 @@ func (p *Proposer) updateOwnLateness() {
 	if steadyAt := max(tip.ArrivedAt, p.blockedAt) + p.peers.GetBlockInterval(); p.hasSteadyLoad() && d.updatedAt < steadyAt && p.step.AwaitDeadline(steadyAt) {
 		dueAt = min(dueAt, steadyAt)
 	}
+	if previous := tip.GetHeader().Successor; p.peers.IsFenced(previous) {
+		dueAt = max(dueAt, p.getTakeoverTime(previous, 0)) // A needless handover would move the whole backlog again.
+	}
 	d.ownLateness = accumulateLateness(d.ownLateness, p.step.Now-d.updatedAt, p.step.Now-dueAt-p.step.Timing.TimeoutMargin, latenessDecay)
 }
 

@@ -108,8 +108,7 @@ func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 }
 
 // isBehind reports whether the node proposes, and lacks the CPU or the disk for it. It then hands over before a backup demotes it.
-// A backup that has taken over was not chosen for its load, and so may do that at once. Its wait for the fence counts
-// as lateness, so one that is at all slow leaves the rest of the backlog to another machine.
+// A backup that has taken over was not chosen for its load, and so may do that at once.
 func (p *Proposer) isBehind() bool {
 	return p.peers.LocksLate() || p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
 }

@@ -132,19 +132,29 @@ func TestFirstBlockOfATakeoverIsSmallAndHoldsTheOldestTransfers(t *testing.T) {
 	require.Less(t, youngCount, len(blocks[0].block.Transfers)/20, "young transfers have overtaken the backlog")
 }
 
-func TestSlowBackupHandsOverRightAfterItsTakeover(t *testing.T) {
+// A needless handover would move the backlog a second time.
+func TestBackupHandsOverRightAfterItsTakeoverOnlyIfItFallsBehind(t *testing.T) {
 	t.Parallel()
-	c, err := newCluster(newReferenceConfig(1, 15))
-	require.NoError(t, err)
-	c.startLoad(2000, 2*time.Second)
-	backup := c.findNamedNode(func(status *engine.Status) string { return status.Backup })
-	since := c.now
-	backup.machine.slowdown = 3
-	c.injectFault([]*node{c.findProposer()}, pauseProcess)
-	c.runFor(1500 * time.Millisecond)
-	require.True(t, slices.ContainsFunc(c.listBlocksSince(since), func(history *blockHistory) bool {
-		return history.block.Proposer == backup.disk.id && history.block.Successor != backup.disk.id
-	}), "the backup has not handed over")
+	for seed := range uint64(4) {
+		for _, fallsBehind := range []bool{false, true} {
+			c, err := newCluster(newReferenceConfig(1+seed, 15))
+			require.NoError(t, err)
+			c.startLoad(2000, 2*time.Second)
+			backup, since := c.findNamedNode(func(status *engine.Status) string { return status.Backup }), c.now
+			c.injectFault([]*node{c.findProposer()}, pauseProcess)
+			isOwnBlock := func(history *blockHistory) bool { return history.block.Proposer == backup.disk.id }
+			for c.now < since+time.Second && !slices.ContainsFunc(c.listBlocksSince(since), isOwnBlock) {
+				c.runFor(10 * time.Millisecond)
+			}
+			if fallsBehind {
+				backup.machine.busyUntil = backup.machine.getTime() + 200*time.Millisecond
+			}
+			c.runFor(500 * time.Millisecond)
+			blocks := slices.DeleteFunc(c.listBlocksSince(since), func(history *blockHistory) bool { return !isOwnBlock(history) })
+			require.NotEmpty(t, blocks)
+			require.Equal(t, fallsBehind, blocks[len(blocks)-1].block.Successor != backup.disk.id, "seed %d", 1+seed)
+		}
+	}
 }
 
 func TestProposerStaysForAnotherTermAboveTheBudgetUnlessItIsSaturated(t *testing.T) {
