@@ -35,6 +35,10 @@ Four validators on two cores carry 15,000 new transfers a second, beside repeats
 | 5,000/s | A busy peer doubles the interval | 0 | 1.02 s | 380/s | 7.3 s, after 503 |
 | 5,000/s | Final | 0 | 0.86 s | 530/s | 1.6 s |
 
+The first case then ran twice more before and three times after, alternately, on a shared machine. Before, the slowest new transfers took 1.1 and 1.6 s, so the bug made transfers late in only one run of three. After, they took 0.52, 0.89 and 0.31 s, with other changes of that hour.
+
+Beside release 4, every look-up needs a download, and 200 scattered repeats a second exceed the byte rates. No new transfer was late, and all of the reader's 50 look-ups were answered after retries: within 3.9 s through nodes of release 4, and within 12.6 s from an archive of release 4.
+
 **What failed.** At first each refusal doubled a node's interval. A node was refused several times before the archive's queue had drained, overshot, and its look-ups timed out in its own queue. Now a refusal adds half, and counts once in 25 ms. It also counts only if no other peer answers, or one archive with a stalled disk would slow the look-ups at all others.
 
 ## What remains

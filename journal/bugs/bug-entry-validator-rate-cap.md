@@ -6,7 +6,7 @@ Found by a model that tested the core, on real processes.
 
 **Cause.** An entry validator sent to its collector only in datagrams of 14 transfers, with four unacknowledged at most.
 
-**Fix.** A node that has about 100 transfers waiting or in flight opens a stream to its collector, and to that of the next term. On it, up to eight messages of 512 transfers are unacknowledged. A collector takes such messages only while it has under 4,096 unverified transfers, and keeps the rest of its inbox for datagrams. The same run now has no late transfer, a median of 90 ms and a maximum of 190 ms.
+**Fix.** A node that has about 100 transfers waiting or in flight opens a stream to its collector, and to that of the next term. On it, up to eight messages of 512 transfers are unacknowledged. A collector takes such messages only while it has under 4,096 unverified transfers, and keeps the rest of its inbox for datagrams. Four such runs now have no late transfer, and the slowest took 140 to 250 ms. A node that shares a core with three others carries 15,000/s with a third of that core.
 
 Two designs were rejected without a run. A larger window of datagrams lets one sender overflow the socket buffer that the collector's queries share. An entry validator that collects its own backlog saves a hop, but after a stall all 2,000 would open streams to the proposer.
 
