@@ -16,10 +16,13 @@ on one or two machines, in which a quorum then still rests on four checks.
 | --- | --- |
 | A Unix socket, or the peer network | A system call and a wake-up for each result and reader, and a paused member cannot answer a newcomer. A host ID can be copied. Not built |
 | A file in `/dev/shm` | It outlives killed processes, so every network would leave 4 MiB for each group. Not built |
-| **A `memfd`, announced by a lock on `genesis.json`** | Chosen. The genesis accounts are found in the same way, so most of the code existed. It has no name that could be copied, ends with its last member, and opens only through `/proc/PID/fd` of one's own user |
+| **A `memfd`, announced by a lock on the genesis directory** | Chosen. The genesis accounts are found in the same way, so most of the code existed. It has no name that could be copied, ends with its last member, and opens only through `/proc/PID/fd` of one's own user |
 
 A slot is a lock on one byte of that memory, which the kernel frees when its holder dies. The group's size is part of
 its name, so members never have to agree on a limit: one whose roster has shrunk verifies alone, and then moves.
+
+The lock was on `genesis.json` at first. An agent replaces that file with each `add`, so restarted validators silently
+formed groups of one; a reviewer (a model) found it. Groups with room now also merge, within a second.
 
 A slot alone does not bound how many validators rest on a check, since a successor could read what its predecessor has
 relied on. So each join draws a new nonce for all tags. For the same reason a block beyond the horizon, whose roster is
@@ -46,7 +49,8 @@ Chunks of 4,096 cost 1,310 and 3,290 ns a signature with and without IFMA, again
 A member claims a chunk with one store, and the others take another chunk or poll every 2 ms. A futex would wake them
 sooner, but a validator on a one-core machine has one Go thread, which a blocking call holds until the runtime's monitor
 notices it. It was not built. A claim names one chunk, so a paused or dead member costs one timeout. A member that is
-late again and again costs at most a twentieth of the time.
+late again and again costs at most a twentieth of the time. A long sleep counts as 8 ms, since the whole machine was
+then stopped. At first work on other blocks counted so too, which stretched the timeout to seconds.
 
 ## Result
 
@@ -74,6 +78,7 @@ into `node.json`, where a reviewer (a model) found that it stopped a rollback. A
 
 - The simulator runs the same package. Its family `sharing` has whole machines, or a release, that accept forgeries
   always or at random, beside the other faults. It does not model the tags of an entry node's own clients.
-- `internal/verify/mutation/sharing_test.go` plants a bug in each rule.
+- `internal/verify/mutation/sharing_test.go` plants a bug in each rule. Six of those survived the first tests, when the
+  reviewer tried them; two would have accepted forgeries.
 - The system test's seeds have 4 to 7 validators, and so form no group. `-default-verification -layout 3,3,13,0,0`
   gives it 13; twelve such seeds passed.

@@ -12,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/protocol/engine"
 )
 
@@ -128,7 +129,10 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	logWriter := &logWriter{queue: runner.queues.log, storage: n.storage, write: &n.health.logWrite, runner: runner, published: published, metrics: n.metrics}
 	verifier := &verifier{
 		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1},
-		member: &n.groupMember, runner: runner, published: published,
+		member: &n.groupMember, published: published, metrics: n.metrics,
+		confirmJob: func(job *verdict.Job) {
+			runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
+		},
 	}
 	snapshotter := &snapshotter{
 		queue: runner.queues.snapshots, writes: newWorkQueue[hashedSnapshot](), parameters: parameters, storage: n.storage, runner: runner, published: published,

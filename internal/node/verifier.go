@@ -11,7 +11,6 @@ import (
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/diagnostics"
-	"rowena.example/snownet/internal/protocol/engine"
 )
 
 // transferCacheSize transfers, about 1 MB, are as many as the undecided chain may hold.
@@ -19,11 +18,12 @@ const transferCacheSize = 3 * chain.DefaultBlockTransfers
 
 // verifier runs the engine's signature jobs.
 type verifier struct {
-	queue     *workQueue[*verdict.Job]
-	checker   blockChecker
-	member    *sharing.Member
-	runner    *engineRunner
-	published *publishedHead
+	queue      *workQueue[*verdict.Job]
+	checker    blockChecker
+	member     *sharing.Member
+	published  *publishedHead
+	metrics    *metricSet
+	confirmJob func(*verdict.Job)
 }
 
 func (w *verifier) run(ctx context.Context) error {
@@ -31,9 +31,9 @@ func (w *verifier) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		waiting.Push(w.queue.takeAll()...)
 		if job := waiting.Next(time.Since(startedAt), w.published.getHead().Height); job != nil {
-			w.runner.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(checker) }).Seconds())
+			w.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(checker) }).Seconds())
 			if job = waiting.Finish(job, time.Since(startedAt)); job != nil {
-				w.runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
+				w.confirmJob(job)
 			}
 		} else if waiting.Len() > 0 {
 			clock.Sleep(ctx, sharing.PollInterval)

@@ -14,7 +14,7 @@ const (
 	maxChunkTransfers = 4096
 	// PollInterval is how long a driver sleeps while other members verify all chunks that it lacks.
 	PollInterval = 2 * time.Millisecond
-	// A longer gap between two polls means that the whole core was busy or stopped, so the rest does not count as waiting.
+	// A longer sleep between two polls means that the whole core was busy or stopped, so the rest does not count as waiting.
 	maxPollGap = 4 * PollInterval
 	// A member waits for a chunk minTimeout plus timeoutFactor times as long as its own chunks take, and at most maxTimeout.
 	minTimeout, timeoutFactor, maxTimeout = 40 * time.Millisecond, 4, 250 * time.Millisecond
@@ -32,6 +32,8 @@ type Queue struct {
 	// tasks are the blocks that have been started, oldest first.
 	tasks   []*task
 	current chunkCheck
+	// startedAt is the time of the last Next.
+	startedAt time.Duration
 	// checkTime is the average duration of the member's own chunks.
 	checkTime time.Duration
 	// ignoredUntil is when the claims of each slot count again.
@@ -59,8 +61,7 @@ type chunkCheck struct {
 	job  verdict.Job
 	task *task
 	// tags cover exactly job.Transfers.
-	tags      []tag
-	startedAt time.Duration
+	tags []tag
 }
 
 // Push adds jobs.
@@ -74,6 +75,7 @@ func (q *Queue) Len() int { return q.jobs.Len() + len(q.tasks) }
 func (q *Queue) Next(now time.Duration, acceptedHeight uint64) *verdict.Job {
 	q.Member.mutex.RLock()
 	defer q.Member.mutex.RUnlock()
+	q.startedAt = now
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool { return t.job.Block.Height <= acceptedHeight })
 	for index := 0; index < len(q.tasks) || q.jobs.Len() > 0; {
 		if index < len(q.tasks) {
@@ -127,7 +129,7 @@ func (q *Queue) startChunk(t *task, now time.Duration) bool {
 		missing, tags = slot.selectMissing(t.job.Block.ID, started)
 	}
 	t.job.SharedCount += len(started.transfers) - len(missing)
-	q.current = chunkCheck{job: verdict.Job{Block: t.job.Block, Transfers: missing}, task: t, tags: tags, startedAt: now}
+	q.current = chunkCheck{job: verdict.Job{Block: t.job.Block, Transfers: missing}, task: t, tags: tags}
 	return true
 }
 
@@ -161,7 +163,12 @@ func (q *Queue) findClaim(chunkID uint64, now time.Duration) int {
 
 // Finish takes the result of Next after its Run. It returns the engine's job that this completes, or nil.
 func (q *Queue) Finish(job *verdict.Job, now time.Duration) *verdict.Job {
-	c := &q.current
+	c, workTime := &q.current, min(now-q.startedAt, maxTimeout)
+	for _, waiting := range q.tasks {
+		if waiting != c.task {
+			waiting.waitTime, waiting.polledAt = waiting.waitTime+workTime, now
+		}
+	}
 	if job != &c.job {
 		return job
 	}
@@ -175,7 +182,7 @@ func (q *Queue) Finish(job *verdict.Job, now time.Duration) *verdict.Job {
 		slot.Table.claims[slot.Index].Store(0)
 	}
 	if job.VerifiedCount > 0 {
-		q.checkTime += (min(now-c.startedAt, maxTimeout) - q.checkTime) / checkTimeWindow
+		q.checkTime += (workTime - q.checkTime) / checkTimeWindow
 	}
 	t := c.task
 	if t.job.VerifiedCount += job.VerifiedCount; job.IsValid && len(t.chunks) > 0 {

@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,53 @@ func TestEachMemberFindsAForgeryItself(t *testing.T) {
 		require.False(t, result.IsValid, "accepted a forgery")
 		require.GreaterOrEqual(t, result.VerifiedCount, maxChunkTransfers)
 	}
+}
+
+func TestEveryTransferOfAnUnevenBlockIsVerifiedOnce(t *testing.T) {
+	for _, transferCount := range []int{1, maxChunkTransfers + 1, 2*maxChunkTransfers + 3, 5*maxChunkTransfers - 1} {
+		block := newBlock(1, transferCount)
+		var covered []chain.Transfer
+		for _, c := range newTask(&verdict.Job{Block: block, Transfers: block.Transfers}, 0).chunks {
+			covered = append(covered, c.transfers...)
+		}
+		require.True(t, slices.Equal(block.Transfers, covered), "the chunks cover %d of %d transfers", len(covered), transferCount)
+	}
+}
+
+func TestForgeryAmongManyTaggedTransfersIsFound(t *testing.T) {
+	workers, block := newGroup(), newBlock(1, 1000)
+	block.Transfers[999].Signature[0] = 1
+	Publisher{forgeryChecker{}, workers[0].Member}.FindInvalid(block.Transfers)
+	require.Equal(t, verdict.Result{VerifiedCount: 1, SharedCount: 999}, workers[1].verifyBlock(block))
+}
+
+func TestMemberThatMovesToALargerGroupDuringABlockVerifiesTheRest(t *testing.T) {
+	workers, block, w := newGroup(), newBlock(1, 2*maxChunkTransfers), &worker{Queue: Queue{Member: new(Member)}}
+	w.Member.Join(Slot{Table: new(Table), GroupSize: 2, Authority: new(verdict.Authority)}, 1)
+	w.Push(&verdict.Job{Block: block, Transfers: block.Transfers, MaxGroupSize: 2})
+	require.Nil(t, w.finishJob(w.Next(0, 0)))
+	w.Member = workers[3].Member
+	workers[0].verifyBlock(block)
+	require.Zero(t, w.completeJob().SharedCount, "the group is too large")
+}
+
+func TestTimeoutExpiresWhileLaterBlocksKeepTheMemberBusy(t *testing.T) {
+	const checkTime = 50 * time.Millisecond
+	workers, first := newGroup(), newBlock(1, 10)
+	stopped, w := workers[0], workers[1]
+	stopped.pushBlock(first)
+	require.NotNil(t, stopped.Next(0, 0))
+	w.pushBlock(first)
+	for height := uint64(2); ; height++ {
+		w.pushBlock(newBlock(height, 10))
+		job := w.Next(w.now, 0)
+		if job.Block == first {
+			break
+		}
+		w.now += checkTime
+		w.finishJob(job)
+	}
+	require.LessOrEqual(t, w.now, maxTimeout, "time spent waiting")
 }
 
 func TestTransfersOfClientsAndPeersArePublishedButNeverSkipped(t *testing.T) {

@@ -4,28 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 // JoinGroup takes a free slot of the first group that has one, or of a new group. Callers with equal arguments, one
-// user and one PID namespace share groups. path is any readable file. The memory has no name in a file system, so it
-// cannot leave the machine, and ends with its last member. The kernel frees a slot when its process exits.
-func JoinGroup(ctx context.Context, path, name string, slotCount, size int) (*Group, error) {
-	file, err := os.Open(path)
+// user and one PID namespace share groups. The memory has no name in a file system, so it cannot leave the machine, and
+// ends with its last member. The kernel frees a slot when its process exits.
+func JoinGroup(ctx context.Context, kind GroupKind) (*Group, error) {
+	return joinGroupBelow(ctx, kind, math.MaxInt)
+}
+
+// JoinEarlier returns a slot of an earlier group if both that and g's have room, and otherwise nil. If members
+// move whenever they can, all groups but the last are full. The caller still holds g.
+func (g *Group) JoinEarlier(ctx context.Context) (*Group, error) {
+	for index := range g.kind.SlotCount {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(index), Len: 1}
+		if g.index > 0 && index != g.SlotIndex && unix.FcntlFlock(g.mapping.files[1].Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type == unix.F_UNLCK {
+			return joinGroupBelow(ctx, g.kind, g.index)
+		}
+	}
+	return nil, nil
+}
+
+// joinGroupBelow returns nil if the groups below endIndex are full.
+func joinGroupBelow(ctx context.Context, kind GroupKind, endIndex int) (*Group, error) {
+	directory, err := os.Open(kind.Directory)
 	if err != nil {
 		return nil, err
 	}
-	for groupIndex := 0; ; groupIndex++ {
-		source := newSourceFile(file, int64(size), fmt.Sprintf("snownet-%s-of-%d", name, slotCount), groupIndex)
-		group, err := source.takeSlot(ctx, slotCount)
-		if source.unlock(); err != nil {
-			return nil, errors.Join(err, file.Close())
-		} else if group != nil {
+	for index := 0; index < endIndex && err == nil; index++ {
+		source := newSourceFile(directory, int64(kind.ByteCount), fmt.Sprintf("snownet-%s-of-%d", kind.Name, kind.SlotCount), index)
+		var group *Group
+		group, err = source.takeSlot(ctx, kind.SlotCount)
+		if source.unlock(); group != nil {
+			group.kind, group.index = kind, index
 			return group, nil
 		}
 	}
+	return nil, errors.Join(err, directory.Close())
 }
 
 // takeSlot returns nil if the group is full. A member holds a write lock on the byte of the memory at its slot's index.

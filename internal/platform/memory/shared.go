@@ -30,12 +30,21 @@ func (c *Copy) Unmap() error {
 	return errors.Join(c.Close(), unix.Munmap(c.Data))
 }
 
+// GroupKind describes a series of groups.
+type GroupKind struct {
+	// Directory must be readable. Members find each other through locks on it, so it must not be replaced.
+	Directory, Name      string
+	SlotCount, ByteCount int
+}
+
 // Group is the result of JoinGroup.
 type Group struct {
 	// Data is writable by all members, and zero in a new group.
 	Data      []byte
 	SlotIndex int
 	mapping   Copy
+	kind      GroupKind
+	index     int
 }
 
 // Leave frees the slot, and releases Data.

@@ -15,6 +15,7 @@ func MapCopy(_ context.Context, path string) (*Copy, error) {
 }
 
 // JoinGroup needs Linux.
-func JoinGroup(context.Context, string, string, int, int) (*Group, error) {
-	return nil, errors.ErrUnsupported
-}
+func JoinGroup(context.Context, GroupKind) (*Group, error) { return nil, errors.ErrUnsupported }
+
+// JoinEarlier needs Linux.
+func (*Group) JoinEarlier(context.Context) (*Group, error) { return nil, errors.ErrUnsupported }

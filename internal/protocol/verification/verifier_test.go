@@ -194,6 +194,16 @@ func TestOnlyTheSharedModeAllowsAGroup(t *testing.T) {
 	}
 }
 
+func TestGroupSizeFollowsAScheduledChangeOfTheRoster(t *testing.T) {
+	v := parttest.New(t, 24)
+	v.Parameters.Verify = chain.VerifyShared
+	verifier, state := verification.New(v.Context, v.Chain, v.Peers, newAuthority("old", selfID)), v.Chain.GetState()
+	require.Equal(t, 4, verifier.GetMaxGroupSize())
+	state.Roster, _ = state.Roster.Apply(1, []chain.RosterChange{{Kind: chain.Leave, Validator: chain.Validator{ID: 5}}})
+	require.Equal(t, 24, state.Roster.GetSize(1))
+	require.Equal(t, 3, verifier.GetMaxGroupSize(), "group size before a departure")
+}
+
 func TestSharedCheckOfABlockWaitsUntilItsRosterIsKnown(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Parameters.Verify = chain.VerifyShared

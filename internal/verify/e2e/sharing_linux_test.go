@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 // listGroupSizes returns, in rising order, how many of the network's processes hold each memory of shared checks.
@@ -56,6 +60,10 @@ func TestValidatorsOfOneMachineShareChecksWithinASixthOfTheRoster(t *testing.T) 
 	require.NotZero(t, verifiedCount)
 
 	// The group of a paused member carries on, and the slot of a killed one is free for its next process.
+	// An agent replaces the genesis file whenever it gets new settings.
+	genesisPath := filepath.Join(n.directory, "genesis", chain.GenesisFileName)
+	genesis, err := os.ReadFile(genesisPath)
+	require.NoError(t, errors.Join(err, statefile.Write(vfs.OS{}, genesisPath, genesis)))
 	n.runCommand("fault pause n1")
 	n.runCommand("fault kill n2")
 	n.runCommand("replay --rate 200 --duration 2s")

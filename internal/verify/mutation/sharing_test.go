@@ -100,8 +100,38 @@ var sharingBugs = []plantedBug{
 		"payments/sharing", "TestMemberThatIsLate", "time spent waiting",
 	},
 	{
+		"chunks that omit the end of a block", "payments/sharing/queue.go",
+		"(index+1)*total/chunkCount", "(index+1)*(total/chunkCount)",
+		"payments/sharing", "TestEveryTransferOfAnUnevenBlock", "the chunks cover",
+	},
+	{
+		"staying with a block in a larger group", "payments/sharing/queue.go",
+		"q.canShare(t.job)", "slot.Table != nil",
+		"payments/sharing", "TestMemberThatMovesToALargerGroup", "the group is too large",
+	},
+	{
+		"a group size that ignores a scheduled departure", "protocol/verification/verifier.go",
+		"ListSpans(state.Height + 1)", "ListSpans(state.Height + 1)[:1]",
+		"protocol/verification", "TestGroupSizeFollows", "before a departure",
+	},
+	{
+		"a worker that confirms a block's first chunk", "node/verifier.go",
+		"if job = waiting.Finish(job, time.Since(startedAt)); job != nil {", "chunk := *job; if job = waiting.Finish(job, time.Since(startedAt)); job == nil { w.confirmJob(&chunk) } else {",
+		"node", "TestWorkersOfAGroup", "accepted a forgery",
+	},
+	{
+		"a group of two backends", "node/signature_group.go",
+		"signature.GetBackend()", "signature.GetBackend()[:0]",
+		"node", "TestGroupIsThatOfThePublishedBuild", "another build",
+	},
+	{
+		"joining with a constant nonce", "node/signature_group.go",
+		"rand.Read(nonce[:])", "rand.Read(nonce[:0])",
+		"node", "TestWorkersOfAGroup", "an earlier check",
+	},
+	{
 		"two members in one slot", "platform/memory/group_linux.go",
-		"Type: unix.F_WRLCK", "Type: unix.F_RDLCK",
+		"&unix.Flock_t{Type: unix.F_WRLCK", "&unix.Flock_t{Type: unix.F_RDLCK",
 		"platform/memory", "TestConcurrentCallersFillGroups", "members in each slot",
 	},
 }
