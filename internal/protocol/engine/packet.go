@@ -153,6 +153,10 @@ func (e *Engine) ReceiveBlock(now time.Duration, from chain.ValidatorID, encoded
 	e.setTime(now)
 	if prefix, isAdmitted := e.admitPrefix(from, encodedPrefix, block.Epoch); isAdmitted {
 		e.fetcher.ReceiveBlock(from, prefix, block)
+		if block.Flags.Has(chain.FlagNotice) && len(block.Transfers) > 0 && block.Successor == e.step.Self.ID {
+			// The sender's build obeys even invalid evidence, and would then drop this node's blocks instead of relaying them.
+			e.peers.AvoidMinorBuild(block.Proposer)
+		}
 		if block.Flags.Has(chain.FlagNotice) && e.chain.GetState().CheckAccounts(block.Transfers) == nil && e.forwarder.VerifyNotice(block) {
 			e.proposer.ReceiveNotice(&block.Header)
 		}

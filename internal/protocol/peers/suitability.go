@@ -3,6 +3,7 @@ package peers
 import (
 	"slices"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/snow"
@@ -28,6 +29,19 @@ func (v *View) HasUnsuitableBuild(slot roster.Slot) bool {
 	return v.suitability.needsCommonBuild && v.GetProfile(slot).Build != v.suitability.commonBuild
 }
 
+// AvoidMinorBuild is Avoid for each validator of this site that runs the build of id, unless that is the commonest one or the node's own.
+func (v *View) AvoidMinorBuild(id chain.ValidatorID) {
+	build := v.step.Profiles[id].Build
+	if build == v.findCommonBuild() || build == v.step.Profiles[v.step.Self.ID].Build {
+		return
+	}
+	for _, member := range v.topology.LocalSite {
+		if v.GetProfile(member.Slot).Build == build {
+			v.Avoid(v.GetID(member.Slot))
+		}
+	}
+}
+
 func (v *View) isUnsuitable(slot roster.Slot) bool { return v.suitability.unsuitable.Contains(slot) }
 
 // minLessLoadedShare is the share of the validators that must have less load than one that counts as busy.
@@ -50,15 +64,21 @@ func (v *View) updateSuitability() {
 	}
 }
 
-func (v *View) findUnsuitable() {
-	s, counts := &v.suitability, map[uint64]int{}
+// findCommonBuild returns the build that the most live members run.
+func (v *View) findCommonBuild() uint64 {
+	commonBuild, counts := v.suitability.commonBuild, map[uint64]int{}
 	for _, slot := range v.population {
 		build := v.GetProfile(slot).Build
-		if counts[build]++; counts[build] > counts[s.commonBuild] {
-			s.commonBuild = build
+		if counts[build]++; counts[build] > counts[commonBuild] {
+			commonBuild = build
 		}
 	}
-	s.unsuitable = nil
+	return commonBuild
+}
+
+func (v *View) findUnsuitable() {
+	s := &v.suitability
+	s.commonBuild, s.unsuitable = v.findCommonBuild(), nil
 	for _, slot := range v.population {
 		if v.GetLoad(slot) == liveness.FullLoad || v.IsBusy(slot) || v.HasUnsuitableBuild(slot) || v.topology.IsOnRootMachine(slot) {
 			s.unsuitable.Add(slot)

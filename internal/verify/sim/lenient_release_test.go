@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/protocol/peers"
 )
@@ -68,6 +69,34 @@ func TestForgedTransferAmongSeveralLenientValidators(t *testing.T) {
 			c.startLoad(100, time.Second)
 			require.NoError(t, c.findFalseDemotion(t, 3, 100))
 			require.NoError(t, c.findLateTransfer(t, 0))
+		})
+	}
+}
+
+// The roots of a site are its first machine and the one in the middle. At this rate a block has several chunks, each with one root.
+func TestFalseNoticeToLenientRelayRootsDelaysNoTransfer(t *testing.T) {
+	for seed := range cmp.Or(*scenarioSeedCount, 2) {
+		t.Run(fmt.Sprint("seed=", 1+seed), func(t *testing.T) {
+			t.Parallel()
+			config := newReferenceConfig(1+seed, 30)
+			config.hasZipfAccounts, config.hardware.CostScale, config.verifyMode = true, 0.3, chain.VerifyShared
+			c, err := newCluster(config)
+			require.NoError(t, err)
+			c.startLoad(0, time.Second)
+			incumbent, backup := c.findProposer(), c.startLenientNodes(1)[0]
+			site := collections.Filter(c.nodes, func(n *node) bool { return n.site == incumbent.site })
+			for _, root := range []*node{site[0], site[len(site)/2]} {
+				if root != incumbent {
+					root.switchRelease(backup.release)
+				}
+			}
+			c.startLoad(15_000, time.Second)
+			since := c.now
+			require.NoError(t, backup.engine.Submit(backup.readClock(), forgePayment(c.clients.drawPayment(0, 1)), 0))
+			c.runFor(2 * time.Second)
+			require.NotZero(t, backup.status.Counters.Demotions, "the backup has sent no notice")
+			require.Less(t, c.findMaxLatency(since), 700*time.Millisecond)
+			require.NoError(t, c.checker.violation)
 		})
 	}
 }
