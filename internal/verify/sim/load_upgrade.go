@@ -12,7 +12,8 @@ const (
 	startSlowdown = 1.5
 )
 
-// upgradeInBatches restarts the validators into another build, in the order and the batches of `snownet restart` under a high load.
+// upgradeInBatches restarts the validators into another build, one of each machine at a time. It is harsher than
+// `snownet restart` under a high load, whose batches are half as large and spare the proposer's machine.
 func (c *Cluster) upgradeInBatches() (undo func()) {
 	const batchShare = 0.075
 	turns, countsByMachine := map[*node]int{}, map[*machine]int{}
