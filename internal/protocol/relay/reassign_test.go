@@ -81,3 +81,30 @@ func TestDegradedMachineGetsBlocksAndNoRange(t *testing.T) {
 		}
 	}
 }
+
+// A handshake between two sites outlasts the timeout of an acknowledgement, so it would make the replacement look failed too.
+func TestReplacementsOfARootHaveOpenStreamsBetweenTheSites(t *testing.T) {
+	const siteSize, replacementCount = 50, 3
+	sites := make([][]Member, 2)
+	for slot := range roster.Slot(2 * siteSize) {
+		sites[slot%2] = append(sites[slot%2], Member{Slot: slot, Live: true})
+	}
+	newTopology := func(self roster.Slot) *Topology {
+		return &Topology{Self: self, LocalSite: sites[self%2], RemoteSites: [][]Member{sites[1-self%2]}}
+	}
+	proposer := newTopology(2 * (siteSize - 1))
+	for tree := range TreeCount {
+		route := Route{Tree: tree, IsChunk: true, Origin: proposer.Self}
+		localHop := proposer.PlanProposal(route)[0]
+		for range replacementCount {
+			localHop, _ = proposer.Reassign(route, localHop)
+			require.Contains(t, proposer.ListProposalPeers(), localHop.To)
+			root := newTopology(localHop.To)
+			remoteHop := root.PlanAssignment(route, localHop.Assignment)[0]
+			for range replacementCount {
+				require.Contains(t, root.ListRootPeers(), remoteHop.To)
+				remoteHop, _ = root.Reassign(route, remoteHop)
+			}
+		}
+	}
+}

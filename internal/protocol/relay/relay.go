@@ -233,14 +233,11 @@ func (t *Topology) Reassign(route Route, failed Hop) (replacement Hop, found boo
 	if idle := slices.DeleteFunc(slices.Clone(candidates), func(m *machine) bool { return m.isBusy }); len(idle) >= minReplacementCount {
 		candidates = idle
 	}
-	if failed.isReversed {
-		slices.Reverse(candidates)
-	}
-	replacement = failed
-	for stride := computeStride(len(candidates)); replacement.FailureCount < len(candidates); {
+	candidates = s.orderReplacements(route, failed, candidates)
+	for replacement = failed; replacement.FailureCount < len(candidates); {
 		replacement.FailureCount++
 		// The node's own machine is skipped only here, so that all senders choose the same members, whose streams stay open.
-		if next := candidates[replacement.FailureCount*stride%len(candidates)]; next != failedMachine && !next.holdsSlot(t.Self) {
+		if next := candidates[replacement.FailureCount-1]; next != failedMachine && !next.holdsSlot(t.Self) {
 			replacement.To, replacement.Assignment.CoversMachine = t.getGateway(next), len(next.liveSlots) > 1
 			return replacement, true
 		}
@@ -257,6 +254,30 @@ func (t *Topology) Reassign(route Route, failed Hop) (replacement Hop, found boo
 	}
 	replacement.To = failedMachine.liveSlots[index]
 	return replacement, true
+}
+
+// orderReplacements returns candidates in the order in which they replace failed. The roots of the other trees replace a root
+// first, since their streams between the sites are open, and a handshake there takes longer than an acknowledgement may.
+func (s *site) orderReplacements(route Route, failed Hop, candidates []*machine) (ordered []*machine) {
+	for offset := 0; offset < TreeCount && failed.Assignment.CoversSite() && !s.isSmall(); offset++ {
+		tree := route.Tree + TreeCount/2 + offset
+		if failed.isReversed {
+			tree = route.Tree + TreeCount + TreeCount/2 - 1 - offset
+		}
+		if root := s.roots[tree%TreeCount][0]; slices.Contains(candidates, root) && !slices.Contains(ordered, root) {
+			ordered = append(ordered, root)
+		}
+	}
+	if failed.isReversed {
+		slices.Reverse(candidates)
+	}
+	roots, stride := ordered, computeStride(len(candidates))
+	for index := range candidates {
+		if next := candidates[(index+1)*stride%len(candidates)]; !slices.Contains(roots, next) {
+			ordered = append(ordered, next)
+		}
+	}
+	return ordered
 }
 
 // computeStride returns a step of at least three eighths of count that visits all of count indexes. Consecutive
@@ -317,8 +338,9 @@ func (t *Topology) ListRootPeers() (slots []roster.Slot) {
 	if !t.IsGateway() {
 		return nil
 	}
+	isRoot := t.IsOnRootMachine(t.Self) // It replaces the roots of the other trees.
 	for tree := range TreeCount {
-		if sites := t.getSites(); slices.Contains(listRootCandidates(sites[0], tree), t.Self) {
+		if sites := t.getSites(); isRoot || slices.Contains(listRootCandidates(sites[0], tree), t.Self) {
 			for _, remote := range sites[1:] {
 				slots = append(slots, listRootCandidates(remote, tree)...)
 			}
