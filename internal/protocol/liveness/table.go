@@ -149,8 +149,8 @@ func (t *Table) Refresh(now time.Duration, queryCount uint64, lastClosedAt time.
 	requiredCount := uint64(min(3*slotCount, int(scale*requiredQueries), minRequiredQueries+slotCount/slotsPerQuery))
 	t.cutoff = max(t.cutoff, oldestAt)
 	for _, mark := range t.marks {
-		if mark.at <= lastClosedAt-MinTimeout && queryCount-mark.queryCount >= requiredCount {
-			t.cutoff = max(t.cutoff, mark.at)
+		if queryCount-mark.queryCount >= requiredCount {
+			t.cutoff = max(t.cutoff, min(mark.at, lastClosedAt-MinTimeout))
 		}
 	}
 }
