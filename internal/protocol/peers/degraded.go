@@ -103,7 +103,7 @@ func (v *View) HasPoorLink() bool {
 // DescribeSlowness names what makes the node much slower than most of its peers, or returns "".
 func (v *View) DescribeSlowness() string {
 	switch {
-	case v.LocksLate() && v.lockLag.isDiskAtFault:
+	case v.LocksLate() && v.lockLag.waitsForDisk && v.table.GetOwnLoad() < liveness.FullLoad: // A saturated core delays syncs too.
 		return "its disk syncs late"
 	case v.LocksLate():
 		return "its CPU verifies blocks late"
@@ -146,7 +146,7 @@ func (v *View) canAvoidDegraded() bool {
 			degradedCount++
 		}
 	}
-	if degradedCount == 0 {
+	if v.flaggedCount = degradedCount; degradedCount == 0 {
 		return false
 	}
 	for _, span := range v.roster.ListSpans(v.chain.GetRoot().Height + 1) {

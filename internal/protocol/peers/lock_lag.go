@@ -19,6 +19,9 @@ const (
 	// degradedLateness on, until all of that has decayed. That takes at most maxLockLateness/lockLatenessDecay.
 	lockLatenessDecay                 = 0.25
 	degradedLateness, maxLockLateness = 100 * time.Millisecond, time.Second
+	// A node starts to publish its lateness only while under maxAbsentShare of the roster is suspected or degraded. Beyond that
+	// the tree decides anyway, and a backlog would raise the flags to maxDegradedShare, at which nobody is avoided.
+	maxAbsentShare = 1.0 / 6
 )
 
 // lockMark says when the median peer was first known to have locked height.
@@ -35,9 +38,10 @@ type lockLag struct {
 	// marks has the heights above the node's own greatest lock, lowest first.
 	marks               []lockMark
 	lateness, updatedAt time.Duration
-	isDegraded          bool
-	// isDiskAtFault says that the last late lock waited longer for its sync than for its verification.
-	isDiskAtFault bool
+	// isLate is the node's own verdict, and isPublished says that its heartbeats carry it.
+	isLate, isPublished bool
+	// waitsForDisk says that the last late lock waited longer for its sync than for its verification.
+	waitsForDisk bool
 }
 
 // NotePeerLock records the greatest height at which the sender of an answer has durably locked.
@@ -72,11 +76,13 @@ func (v *View) updateLockLag(isFit bool) {
 		lag = min(now-l.marks[0].at, verifyDelay+syncDelay)
 	}
 	if lag > tolerance {
-		l.lateness, l.isDiskAtFault = min(l.lateness+min(elapsed, lag-tolerance), maxLockLateness), syncDelay > verifyDelay
+		l.lateness, l.waitsForDisk = min(l.lateness+min(elapsed, lag-tolerance), maxLockLateness), syncDelay > verifyDelay
 	} else {
 		l.lateness = max(l.lateness-time.Duration(lockLatenessDecay*float64(elapsed)), 0)
 	}
-	l.isDegraded = l.lateness >= degradedLateness || l.isDegraded && l.lateness > 0
+	l.isLate = l.lateness >= degradedLateness || l.isLate && l.lateness > 0
+	absentCount := max(v.spans[0].Size-v.spans[0].LiveCount, v.flaggedCount)
+	l.isPublished = l.isLate && (l.isPublished || float64(absentCount) < maxAbsentShare*float64(v.spans[0].Size))
 }
 
 // getLockTolerance returns by how much a lock may trail the median peer's. The spread of the locks grows with the distances
@@ -86,4 +92,4 @@ func (v *View) getLockTolerance() time.Duration {
 }
 
 // LocksLate reports whether the node's disk or core has lately made it lock much later than its peers.
-func (v *View) LocksLate() bool { return v.lockLag.isDegraded }
+func (v *View) LocksLate() bool { return v.lockLag.isLate }

@@ -38,6 +38,8 @@ type View struct {
 	table  liveness.Table
 	// A member is live, degraded or suspected.
 	live, degraded []bool
+	// flaggedCount is the number of members that publish that they are degraded, whether or not they are avoided.
+	flaggedCount int
 	// suspicionsAdoptedAt is when those last changed.
 	suspicionsAdoptedAt time.Duration
 	// locations is indexed by slot, and nil until rebuildSites after a change of the roster or the profiles.
@@ -175,7 +177,7 @@ func (v *View) KeepSelfLive() {
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {
 	if v.updateLockLag(isFit); v.self != nil && isFit {
-		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded || v.LocksLate())
+		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded || v.lockLag.isPublished)
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}
 	// Rounds follow the blocks, so a heartbeat may need an interval and a round trip, however many queries this node sends.
