@@ -86,7 +86,7 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 	quorumSize := c.GetQuorumSize(root.Height + 1)
 	if shortcut := root.decision.GetShortcut(quorumSize); shortcut != 0 {
 		conflictSet, isHeld := c.describeConflictSet(root)
-		if conflictSet.IsCounted = shortcut == snow.Counted; isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&conflictSet)) {
+		if conflictSet.IsUrgentCounted = shortcut == snow.Counted && c.isCounted(conflictSet.UrgentHeight); isHeld && !c.step.AwaitDeadline(policy.GetShortcutTime(&conflictSet)) {
 			c.shortcutAt = policy.GetShortcutTime(&conflictSet)
 			return false
 		}
@@ -113,6 +113,19 @@ func (c *Chain) acceptDecidedChild(policy Policy) bool {
 	c.logAcceptance(child)
 	c.decideBlock(child)
 	return true
+}
+
+// isCounted reports whether height is undecided, and waits at most for the heights below it.
+func (c *Chain) isCounted(height uint64) bool {
+	if height <= c.tree.root.Height || height > c.GetHorizon() {
+		return false
+	}
+	decision := c.tree.findPreferredDecision(height)
+	if decision == nil {
+		return false
+	}
+	decided, _ := decision.GetDecided()
+	return !decided.IsZero() || decision.GetShortcut(c.GetQuorumSize(height)) == snow.Counted
 }
 
 // divergeAt halts the node at a block that the network accepted and that is invalid here. The

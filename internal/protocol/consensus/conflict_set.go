@@ -19,8 +19,8 @@ type ConflictSet struct {
 	// ChildCount is the number of held blocks. IsOwned says that the only one is the owned child.
 	ChildCount int
 	IsOwned    bool
-	// IsCounted says that a set names a quorum of lockers. It is set only for Policy.GetShortcutTime.
-	IsCounted bool
+	// IsUrgentCounted says that sets name a quorum of lockers here and at UrgentHeight. It is set only for Policy.GetShortcutTime.
+	IsUrgentCounted bool
 	// UrgentHeight is the lowest height from Height up that somebody waits for, or 0.
 	UrgentHeight uint64
 	// ArrivedAt is when the first block came, and LockedAt when this validator last locked one, or 0.

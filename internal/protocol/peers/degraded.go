@@ -107,12 +107,12 @@ func (v *View) DescribeSlowness() string {
 		return "its disk syncs late"
 	case v.LocksLate():
 		return "its CPU verifies blocks late"
+	case v.table.GetOwnLoad() >= liveness.HighLoad && v.GetLoadShare(liveness.MediumLoad) < 0.5:
+		return "its CPU has little time to spare"
 	case v.ownLink.isDegraded:
 		return "its link delays packets"
 	case v.HasPoorLink():
 		return "its link loses packets"
-	case v.table.GetOwnLoad() >= liveness.HighLoad && v.GetLoadShare(liveness.MediumLoad) < 0.5:
-		return "its CPU has little time to spare"
 	}
 	return ""
 }

@@ -19,9 +19,9 @@ const (
 	// degradedLateness on, until all of that has decayed. That takes at most maxLockLateness/lockLatenessDecay.
 	lockLatenessDecay                 = 0.25
 	degradedLateness, maxLockLateness = 100 * time.Millisecond, time.Second
-	// A node starts to publish its lateness only while under maxAbsentShare of the roster is suspected or degraded. Beyond that
-	// the tree decides anyway, and a backlog would raise the flags to maxDegradedShare, at which nobody is avoided.
-	maxAbsentShare = 1.0 / 6
+	// A node starts to publish its lateness only while few members are suspected or degraded: under a share that rises with the lateness
+	// from minAbsentShare to maxAbsentShare. A backlog would otherwise end sampling, and then pass maxDegradedShare, at which nobody is avoided.
+	minAbsentShare, maxAbsentShare = 0.06, 0.22
 )
 
 // lockMark says when the median peer was first known to have locked height.
@@ -82,7 +82,8 @@ func (v *View) updateLockLag(isFit bool) {
 	}
 	l.isLate = l.lateness >= degradedLateness || l.isLate && l.lateness > 0
 	absentCount := max(v.spans[0].Size-v.spans[0].LiveCount, v.flaggedCount)
-	l.isPublished = l.isLate && (l.isPublished || float64(absentCount) < maxAbsentShare*float64(v.spans[0].Size))
+	allowedShare := minAbsentShare + (maxAbsentShare-minAbsentShare)*float64(l.lateness)/float64(maxLockLateness)
+	l.isPublished = l.isLate && (l.isPublished || float64(absentCount) < allowedShare*float64(v.spans[0].Size))
 }
 
 // getLockTolerance returns by how much a lock may trail the median peer's. The spread of the locks grows with the distances

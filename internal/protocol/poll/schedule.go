@@ -31,9 +31,9 @@ const (
 	preferenceSize = 6
 	// A gossip round asks mostly peers of the same site, whose answers are back within a few milliseconds.
 	gossipLocalSize, gossipSize = 3, 4
-	// Sampling gives way to gossip if it needs over maxSampleFactor times the samples that it needs in
-	// a healthy network, or if over maxLossShare of the queries go unanswered.
-	maxSampleFactor, maxLossShare = 1.25, 0.12
+	// Sampling gives way to counting if over maxLossShare of the queries go unanswered, or if it needs many times the samples that it
+	// needs in a healthy network: maxUrgentSampleFactor times for a waiting client or in a race, and otherwise maxSampleFactor times.
+	maxUrgentSampleFactor, maxSampleFactor, maxLossShare = 1.25, 1.5, 0.12
 	// In a roster below minSampledRoster, counted and adopted evidence do not wait for the node's own test.
 	minSampledRoster = 500
 	// In a roster of up to maxDirectRoster, the query rate affords a round of everybody for every block.
@@ -50,6 +50,8 @@ type schedule struct {
 	pooledHeight             uint64
 	conflictSets             []consensus.ConflictSet
 	usesGossip, countsInTree bool
+	// countsForClients says that samples are too slow for a waiting client, though they may serve the other validators.
+	countsForClients bool
 	// lateShare is the recent share of the first rounds' peers whose lock came late or never, while most others' came in time.
 	lateShare float64
 	// needsFollowUp says that an answer has been late in a uniform round.
@@ -69,7 +71,7 @@ func (p *Poller) Start() {
 // CountsOwnedLocks reports whether the node reports its lock on an owned block to the aggregation tree. It does
 // so well before sampling gives way, since the tree needs a quorum's reports and each node sees another share of losses.
 func (p *Poller) CountsOwnedLocks() bool {
-	return p.schedule.usesGossip || p.schedule.countsInTree || max(p.peers.GetLossShare(), p.schedule.lateShare) > maxLossShare/4
+	return p.schedule.usesGossip || p.schedule.countsInTree || p.schedule.countsForClients
 }
 
 // CanVote implements consensus.Policy.
@@ -85,8 +87,9 @@ func (p *Poller) prefersSamples() bool {
 func (p *Poller) GetShortcutTime(conflictSet *consensus.ConflictSet) time.Duration {
 	networkHeight, _ := p.gates.GetNetworkHead()
 	isStraggler := networkHeight > conflictSet.Height+2+p.getStaggerLag(conflictSet) || !p.gates.CanVote()
-	// The tree finds a quorum only if most validators lose queries, and then each pooled tally waits for a timeout.
-	isCountedForClient := conflictSet.IsCounted && conflictSet.UrgentHeight != 0 && p.CountsOwnedLocks()
+	// The tree finds a quorum only if most validators miss locks, and then the pooled tallies wait for those. The heights
+	// below the client's stay with their own tests for as long as that delays nobody.
+	isCountedForClient := conflictSet.IsUrgentCounted && p.CountsOwnedLocks()
 	if isStraggler || !p.prefersSamples() || isCountedForClient {
 		return 0
 	}
@@ -127,18 +130,18 @@ func (p *Poller) getRoundSize() int {
 func (p *Poller) isSmall() bool { return p.peers.GetSpan().Size <= 2*p.step.Parameters.SampleSize }
 
 // needsTooManySamples reports whether so many members are suspected that counting is faster than sampling.
-func (p *Poller) needsTooManySamples() bool {
+func (p *Poller) needsTooManySamples(maxFactor float64) bool {
 	span, parameters := p.peers.GetSpan(), p.step.Parameters
 	quorumSize := snow.GetQuorumSize(parameters.Theta, span.Size)
 	return span.LiveCount < span.Size && float64(snow.GetUnanimousSamples(span.LiveCount, quorumSize, parameters.Epsilon)) >
-		maxSampleFactor*float64(snow.GetUnanimousSamples(span.Size, quorumSize, parameters.Epsilon))
+		maxFactor*float64(snow.GetUnanimousSamples(span.Size, quorumSize, parameters.Epsilon))
 }
 
 // shouldCountInTree reports whether the tree decides owned blocks. It avoids suspects, so it then needs no gossip beside it.
 func (p *Poller) shouldCountInTree() bool {
 	size := p.peers.GetSpan().Size
 	return p.step.Parameters.Proposers == 1 && size > maxDirectRoster &&
-		(size < minSampledRoster || p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples())
+		(size < minSampledRoster || p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples(maxSampleFactor))
 }
 
 // shouldGossip reports whether rounds should spread the sets of backers, because neither samples nor
@@ -151,7 +154,7 @@ func (p *Poller) shouldGossip() bool {
 	case parameters.Evidence == chain.CountedEvidence:
 		return true
 	case parameters.Proposers > 1:
-		return p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples()
+		return p.peers.GetLossShare() > maxLossShare || p.needsTooManySamples(maxUrgentSampleFactor)
 	default:
 		return slices.ContainsFunc(p.schedule.conflictSets, func(conflictSet consensus.ConflictSet) bool { return !conflictSet.IsOwned })
 	}
@@ -168,6 +171,7 @@ func (p *Poller) StartRounds(hasWork bool) {
 	}
 	hasWork = hasWork || len(p.chain.ListUndecided()) > 0 || p.fetcher.HasMissingBlocks() || !p.peers.HasQuorum()
 	s.usesGossip, s.countsInTree = p.shouldGossip(), p.shouldCountInTree()
+	s.countsForClients = max(p.peers.GetLossShare(), s.lateShare) > maxLossShare/4 || p.needsTooManySamples(maxUrgentSampleFactor)
 	p.chain.SetMaxDeferral(p.getMaxDeferral())
 	if !p.startPreferenceRound() || !s.usesGossip && !p.startFirstRounds() {
 		return // The next queries are theirs.

@@ -43,9 +43,13 @@ func (p *Poller) getTurn(conflictSet *consensus.ConflictSet) peers.Turn {
 }
 
 // getStaggerLag returns by how many heights turns delay the test of conflictSet, if no client waits for it: up to one
-// stride for the own first round, and one for those of the pooled peers.
+// stride for the own first round, and one for those of the pooled peers. Beside late or absent peers it takes one more round.
 func (p *Poller) getStaggerLag(conflictSet *consensus.ConflictSet) uint64 {
-	return 2 * (p.getTurn(conflictSet).Stride - 1)
+	stride := p.getTurn(conflictSet).Stride
+	if p.schedule.countsForClients && p.prefersSamples() && stride > 1 {
+		return 3*stride - 2
+	}
+	return 2 * (stride - 1)
 }
 
 // getMaxDeferral returns for how long turns may delay the pooling for the first undecided height.
