@@ -94,3 +94,16 @@ func TestOnlyACounterThatKeepsAdvancingIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspicionDoesNotWaitForAFurtherTick(t *testing.T) {
+	const silentSince = Interval + time.Millisecond
+	table := newTable(100)
+	table.Beat(silentSince, 1)
+	for tick := range uint64(MinTimeout/Interval) + 2 {
+		table.Refresh(time.Duration(tick)*Interval, 100*tick, time.Duration(tick)*Interval)
+	}
+	now := silentSince + MinTimeout + time.Millisecond
+	if table.Refresh(now, 1000, now); table.IsLive(1) {
+		t.Errorf("the slot is live after a silence of %s, expected a suspicion after %s", now-silentSince, MinTimeout)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/liveness"
 )
 
 // A validator with a slow disk or core answers at once, but locks late. Every answer states its sender's greatest lock,
@@ -36,8 +37,8 @@ type lockLag struct {
 	heights     [lockReportCount]uint64
 	reportCount int
 	// marks has the heights above the node's own greatest lock, lowest first.
-	marks               []lockMark
-	lateness, updatedAt time.Duration
+	marks                      []lockMark
+	lateness, updatedAt, fitAt time.Duration
 	// isLate is the node's own verdict, and isPublished says that its heartbeats carry it.
 	isLate, isPublished bool
 	// waitsForDisk says that the last late lock waited longer for its sync than for its verification.
@@ -59,13 +60,17 @@ func (v *View) NotePeerLock(height uint64) {
 }
 
 // updateLockLag accumulates the time for which the median peer has had a lock that waits here for the node's own disk or
-// core. A block that arrives late is the fault of its relay. A node that is not fit is suspected anyway, and keeps its verdict.
-func (v *View) updateLockLag(isFit bool) {
+// core. A block that arrives late is the fault of its relay, unless the node lacks the CPU to read it. A node that is catching
+// up keeps its verdict. It reports whether the node has just begun to publish that it is late.
+func (v *View) updateLockLag(isFit bool) (isNews bool) {
 	l, now, ownHeight := &v.lockLag, v.step.Now, v.chain.BuildReport(false).GreatestHeight
 	elapsed, tolerance := now-l.updatedAt, v.getLockTolerance()
 	l.updatedAt, l.marks = now, slices.DeleteFunc(l.marks, func(mark lockMark) bool { return mark.height <= ownHeight })
-	if !isFit || !v.IsMember(ownHeight+1) {
-		return
+	if isFit {
+		l.fitAt = now
+	}
+	if l.fitAt == 0 || now-l.fitAt > liveness.MinTimeout || !v.IsMember(ownHeight+1) {
+		return false
 	}
 	var lag, verifyDelay time.Duration
 	if index := slices.IndexFunc(v.chain.ListUndecided(), (*consensus.Node).IsVerifying); index >= 0 {
@@ -73,7 +78,9 @@ func (v *View) updateLockLag(isFit bool) {
 	}
 	syncDelay := v.chain.GetSyncDelay(now)
 	if len(l.marks) > 0 {
-		lag = min(now-l.marks[0].at, verifyDelay+syncDelay)
+		if lag = now - l.marks[0].at; v.table.GetOwnLoad() < liveness.HighLoad {
+			lag = min(lag, verifyDelay+syncDelay)
+		}
 	}
 	if lag > tolerance {
 		l.lateness, l.waitsForDisk = min(l.lateness+min(elapsed, lag-tolerance), maxLockLateness), syncDelay > verifyDelay
@@ -83,7 +90,9 @@ func (v *View) updateLockLag(isFit bool) {
 	l.isLate = l.lateness >= degradedLateness || l.isLate && l.lateness > 0
 	absentCount := max(v.spans[0].Size-v.spans[0].LiveCount, v.flaggedCount)
 	allowedShare := minAbsentShare + (maxAbsentShare-minAbsentShare)*float64(l.lateness)/float64(maxLockLateness)
-	l.isPublished = l.isLate && (l.isPublished || float64(absentCount) < allowedShare*float64(v.spans[0].Size))
+	isNews = l.isLate && !l.isPublished && float64(absentCount) < allowedShare*float64(v.spans[0].Size)
+	l.isPublished = isNews || l.isLate && l.isPublished
+	return isNews
 }
 
 // getLockTolerance returns by how much a lock may trail the median peer's. The spread of the locks grows with the distances

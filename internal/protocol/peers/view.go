@@ -176,7 +176,7 @@ func (v *View) KeepSelfLive() {
 // UpdateLiveness updates the suspicions. Unless isFit, the node keeps its own heartbeat still, so
 // that its peers route around it.
 func (v *View) UpdateLiveness(isFit bool) {
-	if v.updateLockLag(isFit); v.self != nil && isFit {
+	if isNewlyLate := v.updateLockLag(isFit); v.self != nil && (isFit || isNewlyLate) {
 		v.table.SetOwnDegraded(v.updateOwnLoss() || v.ownLink.isDegraded || v.lockLag.isPublished)
 		v.table.Beat(v.step.Now, v.selfSlot)
 	}

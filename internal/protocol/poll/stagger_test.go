@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
@@ -241,4 +242,28 @@ func TestLastingTimeoutsDoNotTakeTheWholeQueryRate(t *testing.T) {
 	}
 	require.True(t, s.poller.CountsOwnedLocks())
 	require.Less(t, float64(s.Counters.Queries)/(blockCount*streamInterval.Seconds()), 0.8*float64(s.Parameters.QueryRate))
+}
+
+// With 15% of the roster suspected, samples need over 1.25 and under 1.5 times as many answers.
+func TestCountDecidesOnlyOnceItEndsAClientsWait(t *testing.T) {
+	s := newStream(t)
+	s.PassTime(time.Second, streamRosterSize*85/100)
+	var quorum snow.Set
+	for slot := range roster.Slot(s.Chain.GetQuorumSize(2)) {
+		quorum.Add(slot)
+	}
+	countLocks := func(node *consensus.Node) {
+		s.startRounds()
+		s.Chain.AddBackers(message.Claim{Height: node.Height, Parent: node.Block.Parent, Kind: snow.Locked, Choice: snow.Choice{Child: node.ID}}, quorum)
+		s.Chain.Advance(s.poller)
+	}
+	root, first, second, third := s.Chain.GetRoot(), s.lockBlock(streamInterval), s.lockBlock(streamInterval), s.lockBlock(streamInterval)
+	countLocks(first)
+	require.True(t, s.poller.CountsOwnedLocks())
+	require.Same(t, root, s.Chain.GetRoot(), "no client waits")
+	s.Chain.MarkUrgent(third.Height)
+	countLocks(second)
+	require.Same(t, root, s.Chain.GetRoot(), "the client's height has no count")
+	countLocks(third)
+	require.Same(t, third, s.Chain.GetRoot())
 }
