@@ -54,6 +54,22 @@ The second change is within the noise here. It stays because the profile of thos
 A temporary benchmark read and hashed 32 random keys at a time from 400 MB, twice for each variant. Collecting the pointers first took a key from 223 and 230 ns to 189 and 183, and was kept.
 Huge pages gave a further 35 to 45 ns. They were not built: a sealed `memfd` needs `MADV_COLLAPSE` and an aligned mapping for them, to save 0.2% of a core at that rate.
 
+## Late nonces in an overload
+
+On 600 validators that were offered 130,000/s, execution and commit took 0.9 µs for a transfer, against 0.3 µs at a steady 50,000/s. That was two thirds of the extra CPU time of the overload.
+An overload serves recent transfers first, so most nonces are many blocks late. Each then costs a chain of about ten cache misses, through the ancestors' tables and the cache of recent nonces.
+
+I tried to overlap those misses, with loops that only read one link of the chain for 128 nonces at a time. `BenchmarkPipeline` with four ancestors and nonces up to 300 blocks late shows the same 0.9 µs.
+These are three alternating runs on a busy Zen 5 machine, in ns for a transfer:
+
+| | 2 blocks late | 60 | 300 |
+| --- | --- | --- | --- |
+| Unchanged | 296, 299, 240 | 660, 726, 612 | 937, 1,025, 993 |
+| The first slot by a multiplication instead of `bits.LeadingZeros64`, which the profile had blamed | 280, 222, 291 | 629, 486, 651 | 951, 785, 955 |
+| That, and the reading loops | 313, 294, 333 | 781, 645, 814 | 1,034, 968, 1,109 |
+
+The loops halved the time of the execution itself, and cost more than that. So the misses hardly overlap on these virtual machines. Neither change was kept.
+
 ## What failed, or was not built
 
 - My first change made `Overlay` larger, and a closure let each read-only view of it escape to the heap. That was 3% of a machine in an overload. A test now counts those allocations.
