@@ -204,11 +204,13 @@ func (n *node) supervise() {
 		return
 	}
 	requester := n.engine
-	n.machine.runSerially(func() {
+	runAction := func() {
 		if n.engine == requester {
 			action()
 		}
-	})
+	}
+	// A stop shows the checker the node's last records, so it must follow the checks of the syncs later in this window.
+	n.machine.runSerially(func() { n.machine.runSerially(runAction) })
 }
 
 func (n *node) restartWithNewKey() { n.rebuildEngine(n.replaceKey) }
