@@ -39,7 +39,8 @@ unknown, gets no job until the horizon reaches it. Verifying it alone would give
 | **Both.** Eight samples show whether a third of a chunk has tags of its own | 4 ns, and the 890 on the proposer's machine | Chosen |
 
 The proposer writes no tag for its own block. Its pool may hold transfers of an orphaned block that a neighbor verified,
-and such a tag would restate them. With several proposers, a group verifies each rival block.
+and such a tag would restate them. With several proposers every transfer gets a tag, which replaces the validator's own cache of rival blocks:
+that would have published one check again after a join.
 
 Chunks of 4,096 cost 1,310 and 3,290 ns a signature with and without IFMA, against 1,360 and 3,530 at 2,048 and 1,480 and
 3,950 at 1,000 (Zipf senders, two runs each). On one core nothing is gained by splitting a block further.
@@ -64,7 +65,7 @@ then stopped. At first work on other blocks counted so too, which stretched the 
 | 50,000/s without `--no-ifma` | Carries 26,000, 30,400 and 28,800/s | 260/378, 264/384, 242/377; 56 to 57% |
 | 80,000/s without `--no-ifma` | Carries 28,200, 25,400 and 29,700/s | Carries 36,700, 36,900 and 42,100/s |
 
-`--no-ifma` changed no cost, so that machine most likely had no IFMA; I did not record its flags. Each check served 3.9
+`--no-ifma` changed no cost, and a later machine of that pool was a Zen 3 without IFMA; I did not record this one's flags. Each check served 3.9
 validators, and no wait expired in any run. The limit is now the proposer's machine: at 50,000/s the proposer took 45 to
 54% of its core, against 13 to 15% for the median validator. Two thirds of that are its own signature checks.
 

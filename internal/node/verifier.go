@@ -27,10 +27,14 @@ type verifier struct {
 }
 
 func (w *verifier) run(ctx context.Context) error {
-	waiting, checker, startedAt := sharing.Queue{Member: w.member}, sharing.Publisher{Checker: &w.checker, Member: w.member}, time.Now()
+	waiting, startedAt := sharing.Queue{Member: w.member, TagsEachTransfer: w.checker.cachesTransfers}, time.Now()
 	for ctx.Err() == nil {
 		waiting.Push(w.queue.takeAll()...)
 		if job := waiting.Next(time.Since(startedAt), w.published.getHead().Height); job != nil {
+			checker := sharing.Publisher{Checker: &w.checker, Member: w.member}
+			if waiting.IsChunk(job) {
+				checker.Checker = w.checker.verifier
+			}
 			w.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(checker) }).Seconds())
 			if job = waiting.Finish(job, time.Since(startedAt)); job != nil {
 				w.confirmJob(job)

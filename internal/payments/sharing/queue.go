@@ -28,7 +28,9 @@ const (
 // alternates Next, verdict.Job.Run and Finish. It is not safe for concurrent use.
 type Queue struct {
 	Member *Member
-	jobs   verdict.Queue
+	// TagsEachTransfer is for a network with several proposers, whose rival blocks repeat transfers.
+	TagsEachTransfer bool
+	jobs             verdict.Queue
 	// tasks are the blocks that have been started, oldest first.
 	tasks   []*task
 	current chunkCheck
@@ -93,6 +95,10 @@ func (q *Queue) Next(now time.Duration, acceptedHeight uint64) *verdict.Job {
 	return nil
 }
 
+// IsChunk reports whether job, a result of Next, may be published. Its Checker must then remember no earlier
+// check, which may have served other validators already.
+func (q *Queue) IsChunk(job *verdict.Job) bool { return job == &q.current.job }
+
 func (q *Queue) canShare(job *verdict.Job) bool {
 	return q.Member.slot.Table != nil && q.Member.slot.GroupSize <= job.MaxGroupSize
 }
@@ -126,7 +132,7 @@ func (q *Queue) startChunk(t *task, now time.Duration) bool {
 	if slot := &q.Member.slot; q.canShare(t.job) {
 		// Two members may claim one chunk at the same instant. Both then verify it.
 		slot.Table.claims[slot.Index].Store(started.id)
-		missing, tags = slot.selectMissing(t.job.Block.ID, started)
+		missing, tags = slot.selectMissing(t.job.Block.ID, started, q.TagsEachTransfer)
 	}
 	t.job.SharedCount += len(started.transfers) - len(missing)
 	q.current = chunkCheck{job: verdict.Job{Block: t.job.Block, Transfers: missing}, task: t, tags: tags}
@@ -134,11 +140,11 @@ func (q *Queue) startChunk(t *task, now time.Duration) bool {
 }
 
 // selectMissing returns the transfers of c that the member must verify, and the tags to write if those are valid.
-func (s *Slot) selectMissing(blockID chain.Hash, c chunk) (missing []chain.Transfer, tags []tag) {
+func (s *Slot) selectMissing(blockID chain.Hash, c chunk, tagsEachTransfer bool) (missing []chain.Transfer, tags []tag) {
 	chunkTag := s.Table.computeChunkTag(s.Authority, blockID, c)
 	if s.Table.hasTag(chunkTag) {
 		return nil, nil
-	} else if !s.Table.hasManyTags(s.Authority, c.transfers) {
+	} else if !tagsEachTransfer && !s.Table.hasManyTags(s.Authority, c.transfers) {
 		return c.transfers, []tag{chunkTag}
 	}
 	// The tags have a loop of their own, so that the cache misses of their buckets overlap.
@@ -169,7 +175,7 @@ func (q *Queue) Finish(job *verdict.Job, now time.Duration) *verdict.Job {
 			waiting.waitTime, waiting.polledAt = waiting.waitTime+workTime, now
 		}
 	}
-	if job != &c.job {
+	if !q.IsChunk(job) {
 		return job
 	}
 	defer func() { *c = chunkCheck{} }()

@@ -120,6 +120,11 @@ var sharingBugs = []plantedBug{
 		"node", "TestWorkersOfAGroup", "accepted a forgery",
 	},
 	{
+		"a worker that publishes its cache of rival blocks", "node/verifier.go",
+		"checker.Checker = w.checker.verifier", "",
+		"node", "TestRivalBlocksShareChecks", "an earlier check again",
+	},
+	{
 		"a group of two backends", "node/signature_group.go",
 		"signature.GetBackend()", "signature.GetBackend()[:0]",
 		"node", "TestGroupIsThatOfThePublishedBuild", "another build",

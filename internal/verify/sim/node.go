@@ -119,7 +119,7 @@ func (n *node) start() {
 		readFloor: c.checker.acknowledgedHeight, startClock: n.readClock(), streamOpenAt: map[*node]time.Duration{},
 		streamArrivalAt: map[*node]time.Duration{}, receiptWriter: receiptWriter{intervalCount: -1, syncedAt: n.machine.getTime()},
 	}
-	n.verifier.queue.Member = new(sharing.Member)
+	n.verifier.queue = sharing.Queue{Member: new(sharing.Member), TagsEachTransfer: c.genesis.Parameters.Proposers > 1}
 	if n.disk.snapshot != nil {
 		n.engine.ConfirmSnapshot(state.Height, state.ComputeCommitments())
 	}

@@ -77,7 +77,7 @@ func (c jobChecker) VerifyAll(transfers []chain.Transfer) bool {
 func (c jobChecker) FindInvalid(transfers []chain.Transfer) (invalidIndexes []int) {
 	v := &c.verifier
 	isBlock := v.current.Block != nil
-	usesCache := isBlock && c.cluster.genesis.Parameters.Proposers > 1
+	usesCache := isBlock && c.cluster.genesis.Parameters.Proposers > 1 && !v.queue.IsChunk(v.current)
 	for index := range transfers {
 		transfer := &transfers[index]
 		if !c.acceptsSignature(transfer) || !isBlock && getRequestIndex(transfer)*37%100 < c.degradation.omittedPercent {
