@@ -1,6 +1,8 @@
 package poll_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/protocol/fetch"
+	"rowena.example/snownet/internal/protocol/liveness"
 	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
 	"rowena.example/snownet/internal/protocol/poll"
@@ -42,6 +45,23 @@ func TestSilenceAndRivalsNeverRaiseTheQueryRate(t *testing.T) {
 		require.LessOrEqual(t, float64(v.Counters.Queries), float64(v.Parameters.QueryRate)*(duration.Seconds()+1))
 		require.Greater(t, float64(v.Counters.Queries), float64(v.Parameters.QueryRate)*duration.Seconds()/4)
 	}
+}
+
+func TestOverdueHeightGetsFewQueriesOnSaturatedMachines(t *testing.T) {
+	const rosterSize = 100
+	countQueries := func(load liveness.Load) uint64 {
+		v, poller := newPoller(t, rosterSize)
+		v.Peers.MergeHeartbeats(append([]byte{0, 0}, bytes.Repeat(binary.BigEndian.AppendUint16(nil, 200*liveness.BeatIncrement+uint16(load)), rosterSize)...))
+		v.Peers.SetOwnLoad(load)
+		require.NoError(t, v.Chain.ImportAccepted([]*chain.Block{v.BuildBlock(v.Chain.GetRoot(), chain.Header{Successor: 1, SuccessorProcess: 1})}))
+		v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{Proposer: 1, Process: 1, Flags: chain.FlagOwned}))
+		v.Chain.MarkUrgent(2)
+		for endAt := v.Now + time.Second; v.Now < endAt; v.Now += time.Millisecond {
+			poller.StartRounds(true)
+		}
+		return v.Counters.Queries
+	}
+	require.Less(t, countQueries(liveness.FullLoad), countQueries(liveness.LowLoad)*3/4)
 }
 
 func TestLongerIntervalLengthensTheHold(t *testing.T) {

@@ -354,8 +354,8 @@ func (p *Poller) startGossipRound() {
 		if requiredCount += p.getRoundSize(); len(s.conflictSets) > 0 && !p.step.AwaitDeadline(p.getOverdueTime(&s.conflictSets[0])) {
 			return
 		}
-		// In an overloaded network every height is overdue, and only a waiting client is worth the queries.
-		if len(s.conflictSets) > 0 && s.conflictSets[0].UrgentHeight == 0 && p.step.Parameters.Proposers == 1 {
+		// In an overloaded network every height is overdue, and only a waiting client is worth the queries, while cores have time for them.
+		if len(s.conflictSets) > 0 && (s.conflictSets[0].UrgentHeight == 0 || p.peers.IsSaturated()) && p.step.Parameters.Proposers == 1 {
 			interval = p.step.Timing.MinPlainRoundInterval + p.getLoadDelay()
 		}
 	}
