@@ -3,7 +3,8 @@
 //
 // Accounts take turns at the former, so a flood delays no other account. But while some have missed a block, every second
 // one is the oldest. Otherwise the backlog of a stall would keep a busy account's transfers until they are overdue.
-// The latter are taken from both ends: one that has only just turned overdue does not wait for a whole backlog, and none starves.
+// The latter go in the order in which they have become overdue here, so none starves, and a client's backlog keeps its nonces in order.
+// But while some have only just turned overdue, every second one is the newest, which thus does not wait for a whole backlog.
 //
 // A Queue is not safe for concurrent use, and does not depend on map order.
 package mempool
@@ -233,7 +234,7 @@ func (q *Queue) pushEntry(entry *Entry) {
 		q.byAge.push(heapItem{entry, 0, entry.BornAt})
 		return
 	}
-	q.oldest.push(heapItem{entry, 0, entry.BornAt})
+	q.oldest.push(heapItem{entry, uint64(max(entry.AddedAt, entry.BornAt+OverdueAge)), entry.BornAt})
 	q.newest.push(heapItem{entry, 0, -entry.BornAt})
 }
 
@@ -308,7 +309,7 @@ func (q *Queue) HasWaiting(now time.Duration) (hasRecent, hasOverdue bool) {
 		}
 	}
 	for _, heap := range [...]*entryHeap{&q.byTurn, &q.oldest, &q.newest} {
-		for len(*heap) > 0 && (!(*heap)[0].isWaiting || (*heap)[0].majorKey != (*heap)[0].turn) {
+		for len(*heap) > 0 && (!(*heap)[0].isWaiting || heap == &q.byTurn && (*heap)[0].majorKey != (*heap)[0].turn) {
 			heap.pop()
 		}
 	}
@@ -332,7 +333,7 @@ func (q *Queue) Take(now time.Duration, limit, overdueLimit, maxBytes int, isUsa
 		hasRecent, hasOverdue := q.HasWaiting(now)
 		takesOverdue := hasOverdue && overdueCount < overdueLimit && (!hasRecent || overdueCount < limit/overdueDivisor)
 		source := &q.byTurn
-		if takesOverdue && overdueCount%2 == 0 {
+		if takesOverdue && (overdueCount%2 == 0 || now-q.newest[0].BornAt >= 2*OverdueAge) {
 			source = &q.oldest
 		} else if takesOverdue {
 			source = &q.newest

@@ -77,6 +77,17 @@ func TestBacklogLeavesRoomAndGetsItsShareFromBothEnds(t *testing.T) {
 	require.Len(t, q.Take(now, 1000, 5, math.MaxInt, isAnyEntry), 30+5)
 }
 
+func TestClientsBacklogsGoInOrderOfArrival(t *testing.T) {
+	const start = time.Hour
+	q := NewQueue(1000)
+	var added []*Entry
+	for index := range 90 {
+		now, account := start+time.Duration(index)*time.Millisecond, uint32(index%3)
+		added = append(added, addTransfer(q, now, account, uint64(index), now-time.Duration(1+account)*10*time.Second))
+	}
+	require.True(t, slices.Equal(added, q.Take(start+time.Second, 100, 100, math.MaxInt, isAnyEntry)))
+}
+
 // Every waiting entry is taken exactly once, and no other.
 func TestQueueAgreesWithAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
