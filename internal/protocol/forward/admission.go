@@ -20,6 +20,9 @@ const (
 	// A node also gets minNodeWindow beyond what it answers in windowTime, on average over rateTime. So new transfers
 	// find room beside the backlog of a stall, and a node with many clients gets more than an equal share.
 	windowTime, rateTime = 1200 * time.Millisecond, 3 * time.Second
+	// Once the window has applied for lastingTime, new transfers get only what is answered in lastingWindowTime, and the least window
+	// of overdue ones. More would turn overdue in the network, and each one that is then overtaken leaves a nonce gap.
+	lastingTime, lastingWindowTime = 2 * time.Second, 900 * time.Millisecond
 	// A slow decision says nothing about the load while fewer than minCongestingCount transfers are undecided.
 	minCongestingCount = 1024
 	// A backlog counts for backlogMemory, since one block may lack the flag while the backlog waits at the collectors.
@@ -115,11 +118,11 @@ func (f *Forwarder) isCongested() bool {
 	if tip.GetHeader().UndecidedTransfers >= minCongestingCount {
 		delay = max(delay, f.chain.GetDecisionTime()/2) // The proposer leaves a backlog before decisions get that slow.
 	}
-	return f.hadBacklog(backlogMemory) || tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
+	return f.HadBacklog(backlogMemory) || tip.GetHeader().Flags.Has(chain.FlagBacklog) || f.peers.HasQuorum() && delay > proposer.GetTargetDecisionTime(f.step.Parameters)
 }
 
-// hadBacklog reports whether a block that arrived within duration has left transfers out.
-func (f *Forwarder) hadBacklog(duration time.Duration) bool {
+// HadBacklog reports whether a block that arrived within duration has left transfers out.
+func (f *Forwarder) HadBacklog(duration time.Duration) bool {
 	return f.crowdedHeight != 0 && f.step.Now-f.crowdedAt < duration
 }
 
@@ -157,11 +160,16 @@ func (f *Forwarder) admitSubmission(account uint32, isRecent bool) bool {
 // hasShare reports whether one more transfer of account fits in the node's window, or the network is not congested.
 func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 	a, now := &f.admission, f.step.Now
-	rosterSize, minWindow := f.peers.GetSpan().Size, minNodeWindow
-	if a.isExcess(isRecent) {
+	rosterSize, minWindow, answerTime := f.peers.GetSpan().Size, minNodeWindow, windowTime
+	wasLimited := a.limitedAt != 0 && now-a.limitedAt < overloadTime
+	isLasting := wasLimited && a.limitedAt-a.limitedSince >= lastingTime
+	if isLasting && isRecent {
+		answerTime = lastingWindowTime
+	}
+	if isLasting || a.isExcess(isRecent) {
 		minWindow = min(max(maxIdleWindows/rosterSize, minIdleNodeWindow), minNodeWindow)
 	}
-	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/rosterSize, minWindow+int(a.answerCount*float64(windowTime)/float64(rateTime)))
+	window := max(max(3*a.peakUndecided/2, minNetworkWindow)/rosterSize, minWindow+int(a.answerCount*float64(answerTime)/float64(rateTime)))
 	// Waiting transfers are no load, since no block can take them.
 	hasRoom := f.pending.Len() < window || f.pending.Len()-f.countWaiting(&f.pending).total < window
 	if hasRoom {
@@ -174,7 +182,6 @@ func (f *Forwarder) hasShare(account uint32, isRecent bool) bool {
 		return false
 	}
 	// Clients with a backlog fill any room at once, so a window that keeps the blocks from having one must stay in force.
-	wasLimited := a.limitedAt != 0 && now-a.limitedAt < overloadTime
 	if hasRoom || (isRecent || !wasLimited) && !f.isCongested() {
 		a.recent, a.all, a.countedAt = shares{}, shares{}, 0
 		return true

@@ -69,13 +69,13 @@ func (f *Forwarder) isCrowdedOut(l *link, entry *mempool.Entry) bool {
 
 // isQueuedAtCollector reports whether a client's transfer may be slow only because a backlog keeps every collector busy.
 func (f *Forwarder) isQueuedAtCollector(l *link, entry *mempool.Entry) bool {
-	return l == &f.pending && f.hadBacklog(mempool.OverdueAge) && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
+	return l == &f.pending && f.HadBacklog(mempool.OverdueAge) && f.step.Now-entry.Route.SentAt < f.step.Timing.BacklogInclusionTimeout
 }
 
 // isOverloaded reports whether the network has both a backlog and no spare CPU. An overdue transfer then
 // causes no work that only saves time: no early resend, and no further queries.
 func (f *Forwarder) isOverloaded() bool {
-	return f.hadBacklog(maxInclusionTimeout) && f.peers.IsSaturated()
+	return f.HadBacklog(maxInclusionTimeout) && f.peers.IsSaturated()
 }
 
 // isQueuedInOverload reports whether an overdue entry may be missing only because saturated machines pass it on, or

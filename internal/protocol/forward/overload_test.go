@@ -324,3 +324,17 @@ func TestTransfersThatTurnOverdueKeepTheirRoom(t *testing.T) {
 	}
 	require.InDelta(t, 192, takenCount, 20)
 }
+
+func TestLastingOverloadLeavesALargeRosterNoRoomForBursts(t *testing.T) {
+	h := newHolder(parttest.New(t, 600))
+	h.PassTime(time.Second, 600)
+	takeAfter := func(duration time.Duration) int {
+		for endAt := h.Now + duration; h.Now < endAt; h.PassTime(300*time.Millisecond, 600) {
+			h.extendChain(t, chain.FlagBacklog)
+			h.submit(200, 1, 0)
+		}
+		return h.submit(41, 41, 0)
+	}
+	require.Equal(t, 40, takeAfter(time.Second), "all but the busy account")
+	require.Zero(t, takeAfter(2*time.Second), "the window is now 24")
+}
