@@ -89,6 +89,7 @@ func (p *Proposer) updateDetector() {
 	if incumbent := p.peers.GetID(roles.Proposers[0]); incumbent != d.incumbent {
 		d.incumbent, d.heldHeight, d.probes, d.silence, d.ownLateness = incumbent, 0, nil, 0, 0
 		if header := tip.GetHeader(); (tip.Height+1)%proposer.GetTermLength(p.step.Parameters) > 1 && incumbent == header.Successor && incumbent != header.Proposer {
+			p.throughput.addHandover(p.step.Now - d.handedOverAt)
 			d.handedOverAt = p.step.Now
 		}
 		// One that takes the place of a suspect gets its full time, unless it has failed a probe too.

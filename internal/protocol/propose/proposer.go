@@ -48,6 +48,7 @@ type Proposer struct {
 	// Until excusedUntil, lateness demotes nobody.
 	excusedUntil time.Duration
 	arrivals     arrivals
+	throughput   throughput
 	// Until suspendedUntil, the racers take turns.
 	suspendedUntil time.Duration
 	// average is that of the decisions up to averagedHeight, or zero.

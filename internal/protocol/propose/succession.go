@@ -110,7 +110,7 @@ func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 // isBehind reports whether the node proposes, and lacks the CPU or the disk for it. It then hands over before a backup demotes it.
 // A backup that has taken over was not chosen for its load, and so may do that at once.
 func (p *Proposer) isBehind() bool {
-	return p.peers.LocksLate() || p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.step.Timing.MinTenure
+	return p.peers.LocksLate() || p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.getMinTenure()
 }
 
 // keepsRole reports whether a proposer that keeps up stays for another term, instead of naming successor. At the peak a

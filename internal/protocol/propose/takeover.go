@@ -24,6 +24,7 @@ func (p *Proposer) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Held {
 		if node.Block.Proposer == p.detector.incumbent {
 			p.detector.heldHeight = max(p.detector.heldHeight, node.Height)
+			p.throughput.addBlock(node.Block)
 		}
 	}
 	for _, node := range changes.Rejected {
