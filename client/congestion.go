@@ -38,10 +38,14 @@ func (p *Pool) updateExcess(now time.Duration) {
 	p.intervalEnd, p.priorOutstanding, p.decisionCount = now+excessInterval, p.stats.Outstanding, 0
 }
 
+func (p *Pool) hasExcess(now time.Duration) bool {
+	return p.excessCount >= minExcessIntervals && now < p.congestedUntil
+}
+
 // followsBacklog reports whether the urgent entry must wait behind the backlog of its account. Under an excessive load, each
 // transfer that overtakes would leave a nonce gap. Those cost every validator time, and soon stop the account at its gap limit.
 func (p *Pool) followsBacklog(entry *submission, now time.Duration) bool {
-	if p.excessCount < minExcessIntervals || now >= p.congestedUntil {
+	if !p.hasExcess(now) {
 		return false
 	}
 	queue := p.backlog.queues[backlogKey{account: entry.transfer.From}]

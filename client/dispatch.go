@@ -128,6 +128,10 @@ func (p *Pool) canSend(s *stream, entry *submission, worstRank rank, now time.Du
 	if s == nil || p.getRank(s, now) > worstRank || !s.hasRoom(entry, now) || entry.excludes(s, now) {
 		return false
 	}
+	// Under an excessive load, a node that is too slow to refuse would get all that the others have refused.
+	if !entry.isBacklog(now) && p.hasExcess(now) && s.activeCount >= 2*s.getBacklogLimit() {
+		return false
+	}
 	return s.throttle.allowsSend(len(s.unanswered), now) && (!entry.isBacklog(now) || s.backlogThrottle.allowsSend(len(s.unanswered), now))
 }
 

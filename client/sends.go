@@ -44,8 +44,12 @@ type sendTable struct {
 	recentDecisions float64
 }
 
+func (t *sendTable) getBacklogLimit() int {
+	return max(maxUnansweredBacklog, min(int(t.recentDecisions), maxUnanswered/2))
+}
+
 func (t *sendTable) hasRoom(entry *submission, now time.Duration) bool {
-	limit := max(maxUnansweredBacklog, min(int(t.recentDecisions), maxUnanswered/2))
+	limit := t.getBacklogLimit()
 	return t.activeCount < maxUnanswered && (!entry.isBacklog(now) || t.backlogCount < limit ||
 		entry.isWoken && t.backlogCount < limit+wokenReserve ||
 		t.backlogCount < limit+backlogReserve && t.backlogCountByAccount[entry.transfer.From] < backlogReservePerAccount)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -74,6 +75,22 @@ func TestSlightOverloadKeepsAnAccountInOrder(t *testing.T) {
 	overtakingCount := len(s.records) - s.stats.Outstanding - firstOpen
 	require.Greater(t, s.stats.Outstanding, 5*capacity)
 	require.Less(t, overtakingCount, capacity)
+}
+
+func TestNodeThatIsTooSlowToRefuseGetsLittleOfAnExcess(t *testing.T) {
+	s := newScript(t, 5, 0)
+	for _, peer := range s.peers {
+		peer.capacity = 200
+	}
+	s.rate, s.capacity = 5000, 1000
+	s.advance(5 * time.Second)
+	slow := s.peers[0]
+	slow.capacity, slow.throttle = math.MaxInt, throttle{}
+	for account := range uint32(5 * maxUnansweredBacklog) {
+		s.addSubmission(&submission{createdAt: s.now, callback: func(Answer) {}, preferred: slow.node, transfer: Transfer{Payment: Payment{From: 1 + account}}})
+	}
+	s.advance(checkInterval)
+	require.Equal(t, 2*maxUnansweredBacklog, slow.activeCount)
 }
 
 func TestFastNodeGetsABacklogAtItsOwnRate(t *testing.T) {
