@@ -110,7 +110,12 @@ func (p *Proposer) findResignation(parent *consensus.Node) *candidate {
 // isBehind reports whether the node proposes, and lacks the CPU or the disk for it. It then hands over before a backup demotes it.
 // A backup that has taken over was not chosen for its load, and so may do that at once.
 func (p *Proposer) isBehind() bool {
-	return p.peers.LocksLate() || p.detector.ownLateness > p.step.Timing.MaxOwnLateness && p.step.Now >= p.detector.handedOverAt+p.getMinTenure()
+	hasServed := p.step.Now >= p.detector.handedOverAt+p.getMinTenure()
+	// During a backlog, a successor may have locked late only because it got its predecessor's large blocks late.
+	if p.peers.LocksLate() && (hasServed || !p.forwarder.HadBacklog(p.step.Timing.MinTenure)) {
+		return true
+	}
+	return hasServed && p.detector.ownLateness > p.step.Timing.MaxOwnLateness
 }
 
 // keepsRole reports whether a proposer that keeps up stays for another term, instead of naming successor. At the peak a
