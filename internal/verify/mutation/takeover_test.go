@@ -56,7 +56,7 @@ var takeoverBugs = []plantedBug{
 	{
 		"takeover: a least tenure for a backup", "protocol/propose/detector.go",
 		" && incumbent == header.Successor && incumbent != header.Proposer", " && header != nil",
-		"verify/sim", "TestSlowBackupHandsOverRightAfterItsTakeover", "has not handed over",
+		"verify/sim", "TestBackupHandsOverRightAfterItsTakeover", "fallsBehind=true",
 	},
 	{
 		"roles: changing a proposer that keeps up at the peak", "protocol/propose/succession.go",

@@ -152,7 +152,7 @@ func TestBackupHandsOverRightAfterItsTakeoverOnlyIfItFallsBehind(t *testing.T) {
 			c.runFor(500 * time.Millisecond)
 			blocks := slices.DeleteFunc(c.listBlocksSince(since), func(history *blockHistory) bool { return !isOwnBlock(history) })
 			require.NotEmpty(t, blocks)
-			require.Equal(t, fallsBehind, blocks[len(blocks)-1].block.Successor != backup.disk.id, "seed %d", 1+seed)
+			require.Equal(t, fallsBehind, blocks[len(blocks)-1].block.Successor != backup.disk.id, "seed %d, fallsBehind=%v", 1+seed, fallsBehind)
 		}
 	}
 }
