@@ -69,6 +69,23 @@ then stopped. At first work on other blocks counted so too, which stretched the 
 validators, and no wait expired in any run. The limit is now the proposer's machine: at 50,000/s the proposer took 45 to
 54% of its core, against 13 to 15% for the median validator. Two thirds of that are its own signature checks.
 
+On the small network with IFMA, one run each, in p50/p99/slowest ms. Each check served 3.8 to 3.9 validators.
+
+| Machines | 30,000/s | 40,000/s | 50,000/s |
+| --- | --- | --- | --- |
+| Zen 5 | | 385/748/1,004, 352/854/1,202 and 379/852/1,046 | 408/820/1,130 |
+| Zen 4 with much stolen time | 393/977/1,521 | | Carries 30,000/s |
+
+On those Zen 4 machines at 30,000/s, signatures were still 26% of the validators' CPU time. The rest is execution, the
+log, the history and the relay, which each validator repeats.
+
+## Not adopted
+
+| Attempt | Measurement | Decision |
+| --- | --- | --- |
+| The proposer verifies a quarter of its last block at a time, instead of 192 transfers | 24 validators on four cores at 25,000/s without IFMA, alternating: the proposer took 25.8, 25.0 and 23.9% of a core, against 28.5, 27.8 and 29.9%. Latency differed by less than the noise. A run at 50,000/s was lost to an overloaded host | Left out. Its batches already grow once its core is saturated, so no higher capacity was shown, and the last batch delays the block |
+| Coefficients of 64 bits instead of 128 | By counting additions, 11% of a signature | Not built. It weakens every check for 3% of a validator's time |
+
 ## The default
 
 Release 4 stored `up --verify all` only in the genesis, and wrote `budgeted` there unasked. So a genesis that names `all`
@@ -82,4 +99,4 @@ into `node.json`, where a reviewer (a model) found that it stopped a rollback. A
 - `internal/verify/mutation/sharing_test.go` plants a bug in each rule. Six of those survived the first tests, when the
   reviewer tried them; two would have accepted forgeries.
 - The system test's seeds have 4 to 7 validators, and so form no group. `-default-verification -layout 3,3,13,0,0`
-  gives it 13; twelve such seeds passed.
+  gives it 13; thirty such seeds passed.
