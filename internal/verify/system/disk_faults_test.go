@@ -329,6 +329,7 @@ func (w *world) restoreImage(image diskImage, relativePath string) {
 		if _, err := os.Stat(filepath.Join(image.path, relativePath)); err != nil {
 			return nil
 		}
+		w.hasCopiedData.Store(true)
 		return cmp.Or(os.RemoveAll(path), copyTree(filepath.Join(image.path, relativePath), path))
 	})
 }
@@ -351,6 +352,7 @@ func (w *world) reinstallHost(host *computer, keepsData bool) {
 		err = cmp.Or(os.Rename(host.directory, oldDirectory), os.RemoveAll(filepath.Join(host.Root, "var")))
 		paths, _ := filepath.Glob(filepath.Join(oldDirectory, "nodes", "n*", "data"))
 		for _, path := range filterSlice(paths, func(string) bool { return keepsData }) {
+			w.hasCopiedData.Store(true)
 			err = cmp.Or(err, copyTree(path, host.directory+strings.TrimPrefix(path, oldDirectory)))
 		}
 		return cmp.Or(err, os.RemoveAll(oldDirectory))

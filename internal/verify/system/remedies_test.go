@@ -335,6 +335,11 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 		flags = append(flags, "--destroyed", filepath.Base(filepath.Dir(match[1])))
 		started, hasSucceeded = w.recoverWithoutUnreadDisks(operator, flags)
 	}
+	// No copied network has run, so the blocks that only a store has are this chain's.
+	if stored := storedBranchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(stored) == 1 && w.hasCopiedData.Load() && !w.hasRivalBranch.Load() {
+		flags = append(flags, "--keep", stored[0][1])
+		started, hasSucceeded = w.recoverWithoutUnreadDisks(operator, flags)
+	}
 	if hasSucceeded {
 		w.checkHistoryIsServed(started)
 		return
@@ -349,6 +354,9 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 		w.removeSupersededData(started.getErrorText())
 	}
 }
+
+// storedBranchPattern matches the block ID of each branch that a refused recovery has found only in a history store.
+var storedBranchPattern = regexp.MustCompile(`([0-9a-f]{64}) +height \d+, epoch \d+, on file://`)
 
 // unlabeledDiskPattern matches the data directory for whose missing label a recovery was refused.
 var unlabeledDiskPattern = regexp.MustCompile(`may be intact, but cannot be read \((\S+/data)\S* has (files but )?no label`)

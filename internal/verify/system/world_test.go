@@ -113,6 +113,8 @@ type world struct {
 	isSwitchingTLS atomic.Bool
 	// hasRivalBranch is set once a disk may hold dropped blocks. A drained node keeps them beyond the episode.
 	hasRivalBranch atomic.Bool
+	// hasCopiedData is set once a copy has replaced a node's directory. An archive node then marks its stores as shared.
+	hasCopiedData atomic.Bool
 	workers        sync.WaitGroup
 	links          *linkTable
 	// local has the address 127.0.0.1. It holds a one-machine network, and the restored copies of any.
