@@ -51,6 +51,36 @@ The fault `rolling-upgrade` kept 0.9 s, and so hid the miss. A harsher model sho
 | 7.5%, as in release 4 | 906, 882, 1,153, 946. On 600 validators in the budgeted mode, one run demoted the proposer and took 1,961 |
 | **15% of the hosts, without the proposer's** | 673, 729, 766, 780 |
 
+## Results
+
+The simulator, as above, at 38,000 transfers/s on twelve new seeds. The old build runs `budgeted`, and the new one `shared`, with other work on overload and relays in it.
+
+| Fault | Old: mean and worst of the slowest transfers in ms, seeds over 2 s | New |
+| --- | --- | --- |
+| A fifth of the machines, with the proposer's | 2,172, 5,750, 4 | 1,535, 1,913, 0 |
+| The proposer's machine alone | 1,232, 1,577, 0 | 1,263, 1,415, 0 |
+
+Twelve other seeds had one run of 2,190 ms, so the first row is not met on every seed.
+
+Real processes on three cores of one machine, with every audit passing:
+
+| Case | Slowest transfer, ms |
+| --- | --- |
+| Upgrade of 12 validators from release 4 at 25,000 transfers/s | 948 |
+| The proposer and a fifth pause at 35,000 transfers/s, `--verify all`, two runs each | Old 1,216 and 1,435, new 1,070 and 1,023 |
+| 24 validators at 5,000 transfers/s, sent after a heal that ends a 15 s outage | 1,380 |
+| The same, sent once the validators serve after a power loss | 1,310. The old build had 2,670 with 36 validators |
+
+The small network at 35,000 transfers/s, with only the turns, the whole batches and the smaller restart batches in: 4,622 ms in the pause, and 3,521 ms in `restart --all`.
+It showed the handover and the split routes of the first table. [Small network runs](small-network-runs.md) has the later runs.
+
+## What stands in the way
+
+- A tip with `FlagBacklog` turns the silence rule off. A proposer that fails right after such a block is found in 950 ms, and a slow backup on top of that took 6.7 s in one seed.
+- A new relay root's streams to other sites start cold. On the small network, its first large blocks took 300 to 550 ms longer.
+- Both late episodes of the real restart coincided with all validators writing a snapshot. That it caused them is not shown.
+- With six validators on a core, catching up after a heal takes the CPU that new transfers need: 9 of 10 simulated seeds are late.
+
 ## Not chosen
 
 | Option | Why not |
@@ -58,6 +88,8 @@ The fault `rolling-upgrade` kept 0.9 s, and so hid the miss. A harsher model sho
 | Only age, no turns | No better than half of each (1,924 ms against 1,818 on eight seeds), and a flood would delay every other account |
 | The proposer takes batches however long its queue has waited | It changed three of eight seeds, by at most 255 ms. The turns need a short queue there |
 | A backup's lateness does not count at all until its first block | A backup at half speed then kept the role, and took 4.4 s in one of eight seeds |
+| The backups keep their order while a suspicion is new | No gain when the first backup pauses too: 1,874 ms against 1,851 on 18 seeds |
+| The backup's second block holds at most 8,192 transfers | No gain: 1,525 ms against 1,535 |
 | A start at a lower priority | Each node has its own session, so with scheduler autogroups its priority does not count against its neighbors. A process also cannot raise it again. Not built |
 | A proposer hands over when a neighbor stops | It would also cover a neighbor's crash. But in a rollout the role would move every few batches, instead of once. Not built |
 | A fenced root refuses a chunk, so that the proposer chooses another | A proposer that really omits would search until it finds a root that has not heard the notice. Not built |
