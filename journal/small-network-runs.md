@@ -166,6 +166,44 @@ At an MTU of 1,500, new machines with IFMA ran the same build. All four audits p
 
 The two sets used 58 core-hours.
 
+## Seventh to tenth round
+
+**Question.** The simulator shows a slow fifth and a failed proposer, but neither the rolling restart's delay nor the overload's costs. What causes those on real machines, and does each change then work there?
+Each round had new machines with IFMA, and was given back after 10 to 13 minutes. Each figure is one run of 10 to 50 s. No replay saw a wrong answer.
+Only the seventh round's overload and power loss were audited: P1 and P2 passed, and P3 was `unchecked`. The four rounds used 141 core-hours.
+
+| Round | Machines and build | Run | Result |
+| --- | --- | --- | --- |
+| 7 | Zen 4, `df078c00`, `--verify all` | 5,000/s; 30,000/s | 187/371/605; **carries 19,500/s** |
+| | The same, `budgeted` | 35,000/s; 50,000/s | 327/699/1,286; 667/**1,254**/1,970 |
+| | | 35,000/s: the proposer's machine paused with a fifth; a rolling restart | 468/**1,625**/**2,919**; 643/**2,257**/**6,846** |
+| | | 100,000/s for 25 s | **Carries 33,900/s** |
+| | | 5,000/s, a fifth at 60 IOPS | 922/**1,667**/**2,231** |
+| | | 5,000/s, 141 machines lose power | New transfers took under 2 s again about 10 s after the agents' start |
+| 8 | Zen 4 with much stolen time, `413e8ade`: shared signatures, slow validators avoided | 30,000/s; 50,000/s | 393/977/1,521 with **68%** sampled acceptances; **carries 30,000/s** |
+| | With even blocks and the first change of admission | 5,000/s; 30,000/s; 40,000/s | 178/321/531; 446/**1,322**/**2,254**; 545/**1,660**/**2,967** |
+| | | 50,000/s; 100,000/s for 10 s | **Carries 28,300/s and 28,600/s,** with the median machine 67 and 74% busy |
+| | | 5,000/s: a fifth at 60 IOPS; the same fifth paused | 192/565/850; 190/578/980 |
+| | | 25,000/s, a fifth with a third of its core | 341/**1,499**/**2,694**, with a demotion |
+| | `budgeted`: that build, and `df078c00` | 50,000/s | 910/**2,006**/**3,691**, and **carries 37,100/s** |
+| 9 | Zen 5, `9895dffb` | 40,000/s, three networks | 385/748/1,004, 352/854/1,202, 379/852/1,046 |
+| | With `GOMAXPROCS=2`, alternately | The same | 498/**1,096**/1,582, 519/**1,149**/**2,025**, 340/688/1,330 |
+| | | 50,000/s | 408/820/1,130 |
+| | | 33,000/s: the proposer's machine paused with a fifth; a rolling restart | 461/**2,010**/**4,622**; 388/**1,649**/**3,521** |
+| | | 65,000/s for 25 s; 130,000/s for 15 s | **Carries 37,700/s and 40,100/s,** each with a demotion |
+| | | One entry validator: 15,000/s; 5,000/s with 100 ms more to its collectors and back | The slowest took 639 and 452 ms |
+| 10 | Zen 5, `f70eea5e` | 30,000/s without IFMA | 294/559/709 |
+| | | 40,000/s; 50,000/s | 273/436/608; 418/**1,200**/1,669, with a generator that lagged by 553 ms |
+| | | 40,000/s: a fifth with a third of its core; with 200 ms of delay and 5% loss; paused | 297/854/1,477; 286/955/1,787; 268/856/1,520 |
+| | | 40,000/s, the proposer's machine paused with a fifth, twice | 323/**1,265**/**2,098**; 354/**1,610**/**2,390** |
+| | | 40,000/s, the first 42 s of a rolling restart | 387/**2,057**/**3,083**, in its first seconds, in which a generator stalled for 2.5 s |
+| | | 75,000/s for 25 s; 150,000/s for 12 s | **Carries 40,200/s and 40,300/s,** without a demotion |
+
+**Stolen time, not the Go scheduler, delays the relay.** A node on one core has one Go thread, which does not poll its sockets during a signature check. So I expected a second thread to shorten each hop, and it did not.
+At 50,000/s in the eighth round, the 90th percentile of a hop within a site was 54 ms where the hypervisor took under 8% of the receiver, and 172 ms elsewhere. The stolen share itself grew with the load, from 2% to 10% of the median machine.
+
+**A slow core** is a real-time process that spins for 8 ms of every 12.
+
 ## The figures in detail, at `f21ef4da`
 
 ### Many machines

@@ -43,3 +43,7 @@ I first blamed a few idle relays too, to which `explain` charged 15 ms. That was
 - The audit left P2 `unchecked` in four of six runs, because a node that was catching up had passed the last block that the audit had read.
 
 This agrees with the planned order. The round used 116 core-hours.
+
+## After the changes
+
+**Question.** The small network now carries 50,000/s with safe signatures. With three times the peers and slow machines, does the full one hold 30,000/s for 3 minutes, what is its capacity, and what does it answer at three times that?
