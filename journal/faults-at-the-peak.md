@@ -59,8 +59,9 @@ The simulator, as above, at 38,000 transfers/s on twelve new seeds. The old buil
 | --- | --- | --- |
 | A fifth of the machines, with the proposer's | 2,172, 5,750, 4 | 1,535, 1,913, 0 |
 | The proposer's machine alone | 1,232, 1,577, 0 | 1,263, 1,415, 0 |
+| A fifth of the machines, on 600 validators, six seeds | Not run | 1,685, 1,922, 0 |
 
-Twelve other seeds had one run of 2,190 ms, so the first row is not met on every seed.
+Four seeds of a heal after 15 s in three parts, at 5,000 transfers/s, kept 1,490 ms. Twelve other seeds of the first row had one run of 2,190 ms, so it is not met on every seed.
 
 Real processes on three cores of one machine, with every audit passing:
 
