@@ -27,6 +27,8 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [relay-by-machine](relay-by-machine.md) | Chunks, machine IDs, load and the trace of hops |
 | | [signature-verdicts](signature-verdicts.md) | Dividing the signatures, against carrying coordinates |
 | Large networks | [full-network-runs](full-network-runs.md), [large-network-costs](large-network-costs.md), [busy-nodes](busy-nodes.md), [takeover-at-the-peak](takeover-at-the-peak.md), [sudden-load](sudden-load.md), [ordinary-mtu](ordinary-mtu.md), [verification-switch](verification-switch.md), [large-history-runs](large-history-runs.md) | Slow machines, the costs that grow with the roster, and the long runs |
+| | [where-the-time-goes](where-the-time-goes.md) | The full network's time by stage and by activity, and what stands in the way |
+| | [shared-checks](shared-checks.md), [slow-validators](slow-validators.md), [faults-at-the-peak](faults-at-the-peak.md), [lookup-proofs](lookup-proofs.md) | One signature check on each machine; avoiding slow validators; takeovers and restarts near the capacity; budgets for look-ups |
 | Teams | [access](access.md), [opening-accounts](opening-accounts.md), [receiver-key](receiver-key.md), [pool-behind-a-proxy](pool-behind-a-proxy.md), [python-and-typescript-packages](python-and-typescript-packages.md), [pool-rules](pool-rules.md), [release-gate](release-gate.md), [divergence-trace](divergence-trace.md) | Roles, keys, SDKs and the comparison of releases |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |
 | | [provable-ancestry](provable-ancestry.md) | Which stored blocks a node may serve |
@@ -35,6 +37,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |
 | | [replay-start](replay-start.md), [statement-cursors](statement-cursors.md), [nonce-store-checksums](nonce-store-checksums.md) | What a client keeps, and how it names its chain |
 | | [store-markers](store-markers.md) | How a history store is proven, and who may mark one |
+| | [fault-model-limits](fault-model-limits.md) | Why five kinds of loss have no fix |
 | | [backup](backup.md) | What a backup holds, and how new nodes get it |
 | | [cost-of-proofs](cost-of-proofs.md) | What these mechanisms cost together |
 | | [input-without-effect](input-without-effect.md), [verdicts-without-evidence](verdicts-without-evidence.md) | Refusing ignored input; exit status 3 |
