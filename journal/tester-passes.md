@@ -16,3 +16,6 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 3 | The second fixes of stores, the cold start and the verdicts | [A refused `recover` had copied blocks](bugs/bug-refused-recovery-copied-stored-blocks.md), [a stopped archive lost a store](bugs/bug-store-removed-from-stopped-archive.md), and [a pruned fee failed](bugs/bug-pruned-fee-fails-correct-release.md) | 48 races of `down` and `recover`, and 16 activations of a fee |
 | 4 | The last fixes of the operator's tools | Two: [a host that one registry lists was ignored](bugs/bug-single-registry-copy-is-ignored.md), and [an outdated directory erased a restore's epoch](bugs/bug-outdated-directory-erases-restored-epoch.md) | Pass 2's six cases of whole-network commands, and seven of its eight cases of access |
 | 4 | The last fixes of nodes and clients | Three: a resume without the receivers' keys, repeated kept nonces, and `up` on release 4 after a keyed transfer | 38,753 submissions under 21 faults, and 3,800 payouts |
+| 5 | The last two fixes of pass 4 | Seven: a resume paid keyed rows again, an outdated `recover --force` stopped a restored network, and three concerned hosts that one registry lists | Eight killed resumes across a restore |
+| 5 | [Shared signature checks](shared-checks.md), against each of their rules | [A rollback failed](bugs/bug-rollback-after-verify-shared.md), [`add` split the groups](bugs/bug-add-splits-signature-groups.md), and six of ten planted errors survived the tests | 10 of 24 validators accepted forgeries under faults, and none entered the chain |
+| 5 | The signed registry, `down`, `restore` and replays | Four, of which the worst gave two chains after a host of release 4 had rebooted | Revocations on a full host, 14 ordered replays under fees, and 15 replays of release 4's kept nonces |
