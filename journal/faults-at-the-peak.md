@@ -73,7 +73,18 @@ Real processes on three cores of one machine, with every audit passing:
 | The same, sent once the validators serve after a power loss | 1,310. The old build had 2,670 with 36 validators |
 
 The small network at 35,000 transfers/s, with only the turns, the whole batches and the smaller restart batches in: 4,622 ms in the pause, and 3,521 ms in `restart --all`.
-It showed the handover and the split routes of the first table. [Small network runs](small-network-runs.md) has the later runs.
+It showed the handover and the split routes of the first table.
+
+With all changes, at 40,000 transfers/s, both cases still miss 2 s:
+
+| Case | Median, p99 and slowest in ms | What was late |
+| --- | --- | --- |
+| The proposer and a fifth pause | 323, 1,265, 2,098 | Not traced: the sampled rows hold no transfer over 2 s |
+| The same again | 354, 1,610, 2,390 | The backup built its first block 635 ms after the proposer's last. One other site's transfers then reached it slowly for over a second, for a reason not found |
+| `restart --all` | 387, 2,057, 3,083 | A load generator stopped responding as the command began, 2 s before the first node stopped. The one that took over its rows sent up to 2.5 s late |
+
+In the restart, the slowest sampled transfer after second 6 took 1,736 ms. The load ended after 45 s and the command after 68 s, so the proposer's host restarted without load.
+Whether the command caused the generator's stall is not known.
 
 ## What stands in the way
 
