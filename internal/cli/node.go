@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -74,6 +75,7 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
+	memory.SetBackingDirectory(config.DataDirectory, logger)
 	validator, err := node.New(config, node.NewEnvironment(app.environment), logger)
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func addUpFlags(command *cobra.Command) func() (cluster.UpOptions, error) {
 	flags.Float64Var(&parameters.Epsilon, "epsilon", 0, describeFlag("error probability of one evidence test", defaults.Epsilon))
 	flags.IntVar(&parameters.QueryRate, "query-rate", 0, describeFlag("queries a second for each validator", defaults.QueryRate))
 	flags.IntVar(&parameters.BlockTransfers, "max-block-transfers", 0, describeFlag("most transfers in one block", defaults.BlockTransfers))
-	flags.IntVar(&parameters.OpenedAccounts, "max-opened-accounts", 0, describeFlag("most accounts that transactions may open", chain.MaxOpenedAccounts))
+	flags.IntVar(&parameters.OpenedAccounts, "max-opened-accounts", 0, describeFlag("most accounts that transactions may open", fmt.Sprint(chain.MaxOpenedAccounts, ", or what the hosts' memory holds")))
 	flags.Uint64Var(&parameters.Depth, "depth", 0, describeFlag("longest undecided chain, and delay of a roster change", defaults.Depth))
 	flags.Uint64Var(&parameters.SnapshotInterval, "snapshot-interval", 0, "exact number of blocks between snapshots (default: by the blocks' bytes and the number of accounts)")
 	evictionTimeout := flags.Duration("eviction-timeout", 0, describeFlag("silence after which a validator is evicted", defaults.EvictionTimeout()))

@@ -234,7 +234,7 @@ func allocateNodes(ctx context.Context, network *apply.Executor, options AddOpti
 			}))
 		}
 		spec.SortEntries(current.Nodes)
-		if err := checkMemory(current, locations, genesis.AccountCount, addedCount); err != nil || isClaimed || len(current.Hosts) == 0 {
+		if err := checkMemory(current, locations, genesis.AccountCount, genesis.Parameters.OpenedAccounts, addedCount); err != nil || isClaimed || len(current.Hosts) == 0 {
 			return err
 		}
 		return errNamesUnclaimed

@@ -146,8 +146,16 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 	network.ReportHostFailures(failures)
 	if err := cmp.Or(checkHostIDsDiffer(current.Hosts), placeGenesisNodes(current, locations, options)); err != nil {
 		return err
-	} else if err := checkMemory(current, locations, options.GetAccountCount(), len(current.Nodes)); err != nil {
+	}
+	isLimitFitted := options.Origin == nil && options.Parameters.OpenedAccounts == 0
+	if isLimitFitted {
+		options.Parameters.OpenedAccounts = fitOpeningLimit(current, locations, options.GetAccountCount())
+	}
+	openingLimit := options.chooseGenesisParameters().OpenedAccounts
+	if err := checkMemory(current, locations, options.GetAccountCount(), openingLimit, len(current.Nodes)); err != nil {
 		return err
+	} else if isLimitFitted && openingLimit < chain.MaxOpenedAccounts {
+		network.ReportProgress("limiting opened accounts to %d to fit the hosts' memory; --max-opened-accounts sets another limit", openingLimit)
 	}
 	if err := access.SwitchAPITLS(ctx, network, options.HostAddresses, options.UsesAPITLS); err != nil {
 		return err

@@ -47,13 +47,14 @@ func ReadSummary(reader *wire.Reader) Summary {
 }
 
 // GetEncodedSize returns the number of bytes that WriteRecords writes.
-func (t *Table) GetEncodedSize() int64 { return int64(len(t.records)) * recordSize }
+func (t *Table) GetEncodedSize() int64 { return int64(t.committed.totals.RecordCount) * recordSize }
 
 // WriteRecords writes the log.
 func (t *Table) WriteRecords(output io.Writer) error {
 	writer := bufio.NewWriterSize(output, 64<<10)
-	for i := range t.records {
-		_, _ = writer.Write(t.records[i].appendEncoded(writer.AvailableBuffer())) // Flush repeats an error.
+	for position := range t.committed.totals.RecordCount {
+		stored := t.records.Get(position)
+		_, _ = writer.Write(stored.appendEncoded(writer.AvailableBuffer())) // Flush repeats an error.
 	}
 	return writer.Flush()
 }

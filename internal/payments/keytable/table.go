@@ -10,10 +10,10 @@
 package keytable
 
 import (
-	"slices"
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/memory"
 )
 
 // These numbers are consensus rules. Every account may replace its key GuaranteedReplacements times, whatever other
@@ -24,7 +24,7 @@ const (
 	MaxBorrowedReplacements = 1 << 20
 )
 
-// record is an accepted account change. It holds no pointer, so the garbage collector does not scan the log.
+// record is an accepted account change. It holds no pointer, as memory.Array requires.
 type record struct {
 	key [chain.PublicKeySize]byte
 	// account got key. It differs from sender exactly in an opening.
@@ -37,6 +37,10 @@ type record struct {
 const noRecord = -1
 
 func (r *record) isOpening() bool { return r.account != r.sender }
+
+func (r *record) getNonceKey() chain.NonceKey {
+	return chain.NonceKey{Account: r.sender, Nonce: r.nonce}
+}
 
 func (r *record) getNonceUse() chain.NonceUse {
 	payment := chain.Payment{From: r.sender, To: r.sender, Amount: r.amount, Nonce: r.nonce, Reference: r.reference, PublicKey: chain.NewPublicKey(r.key)}
@@ -71,35 +75,38 @@ func (t *totals) addRecord(added *record) {
 	t.RecordCount, t.Hash, t.lastHeight = t.RecordCount+1, added.extendHash(t.Hash), added.height
 }
 
-// Table is the committed log, with its indexes.
+// Table is the committed log, with its indexes. Clients decide its size, so all that grows is in a memory.Array,
+// which takes none of a validator's private memory.
 type Table struct {
 	genesis *chain.Genesis
 	// mutex is held by Commit, and by the methods that may run during one.
 	mutex     sync.RWMutex
-	records   []record
+	records   memory.Array[record]
 	committed View
-	// openings has the position of each opened account's first record, and replacements that of an account's last replacement.
-	openings     []int32
-	replacements map[uint32]int32
-	byNonce      map[chain.NonceKey]int32
+	// openings has the position of each opened account's first record, and replacements that of an account's last replacement plus 1.
+	openings, replacements memory.Array[int32]
+	byNonce                nonceIndex
 }
 
 // New returns the table at genesis.
 func New(genesis *chain.Genesis) *Table {
-	table := &Table{genesis: genesis, replacements: map[uint32]int32{}, byNonce: map[chain.NonceKey]int32{}}
+	table := &Table{genesis: genesis}
 	table.committed.table = table
 	return table
 }
 
 // Freeze returns a copy that can only be summarized, encoded and cloned. It copies no record.
 func (t *Table) Freeze() *Table {
-	return &Table{genesis: t.genesis, records: slices.Clip(t.records), committed: View{totals: t.committed.totals}}
+	return &Table{genesis: t.genesis, records: t.records, committed: View{totals: t.committed.totals}}
 }
 
 // Clone returns an independent copy, which is not frozen.
 func (t *Table) Clone() *Table {
 	clone := New(t.genesis)
-	clone.appendRecords(t.records, t.committed.totals)
+	for position := range t.committed.totals.RecordCount {
+		clone.storeRecord(t.records.Get(position))
+	}
+	clone.committed.totals = t.committed.totals
 	return clone
 }
 
@@ -114,25 +121,37 @@ func (t *Table) Commit(view *View) {
 func (t *Table) appendRecords(records []record, after totals) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for i := range records {
-		added, position := &records[i], int32(len(t.records)+i)
-		if t.byNonce[chain.NonceKey{Account: added.sender, Nonce: added.nonce}] = position; added.isOpening() {
-			t.openings = append(t.openings, position)
-		} else {
-			t.replacements[added.account] = position
-		}
+	for _, added := range records {
+		t.storeRecord(added)
 	}
-	t.records, t.committed.totals = append(t.records, records...), after
+	t.committed.totals = after
+}
+
+// storeRecord appends a record and indexes it. The caller updates the totals.
+func (t *Table) storeRecord(added record) {
+	position := t.byNonce.count
+	t.records.Set(position, added)
+	if t.byNonce.appendKey(added.getNonceKey()); added.isOpening() {
+		t.openings.Set(int(added.account)-t.genesis.AccountCount, int32(position))
+	} else {
+		t.replacements.Set(int(added.account), int32(position)+1)
+	}
+}
+
+// findOpening returns the position of the opening of account, or noRecord.
+func (t *Table) findOpening(account uint32) int32 {
+	if index := int(account) - t.genesis.AccountCount; index >= 0 && index < t.committed.totals.OpenedCount {
+		return t.openings.Get(index)
+	}
+	return noRecord
 }
 
 // findLatest returns the position of the last record of account, or noRecord.
 func (t *Table) findLatest(account uint32) int32 {
-	if position, isFound := t.replacements[account]; isFound {
+	if position := t.replacements.Get(int(account)) - 1; position != noRecord {
 		return position
-	} else if index := int(account) - t.genesis.AccountCount; index >= 0 && index < len(t.openings) {
-		return t.openings[index]
 	}
-	return noRecord
+	return t.findOpening(account)
 }
 
 // GetSummary may run during a Commit.
@@ -157,7 +176,7 @@ func (t *Table) AppendKeys(keys []Key, account uint32, limit int) []Key {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for position := t.findLatest(account); position != noRecord && limit > 0; limit-- {
-		stored := &t.records[position]
+		stored := t.records.Get(int(position))
 		keys, position = append(keys, Key{chain.NewPublicKey(stored.key), int(stored.number), stored.height + t.genesis.Parameters.Depth}), stored.previous
 	}
 	if limit > 0 && int(account) < t.genesis.AccountCount {
@@ -170,8 +189,8 @@ func (t *Table) AppendKeys(keys []Key, account uint32, limit int) []Key {
 func (t *Table) GetOpening(account uint32) (key chain.PublicKey, height uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if index := int(account) - t.genesis.AccountCount; index >= 0 && index < len(t.openings) {
-		opening := &t.records[t.openings[index]]
+	if position := t.findOpening(account); position != noRecord {
+		opening := t.records.Get(int(position))
 		return chain.NewPublicKey(opening.key), opening.height
 	}
 	return key, 0
@@ -181,8 +200,10 @@ func (t *Table) GetOpening(account uint32) (key chain.PublicKey, height uint64) 
 func (t *Table) FindNonceUse(key chain.NonceKey) (use chain.NonceUse, isFound bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if position, isFound := t.byNonce[key]; isFound {
-		return t.records[position].getNonceUse(), true
+	for position := range t.byNonce.findCandidates(key) {
+		if stored := t.records.Get(position); stored.getNonceKey() == key {
+			return stored.getNonceUse(), true
+		}
 	}
 	return use, false
 }
@@ -199,10 +220,12 @@ type Query struct {
 // ListChanges returns the changes of query in the chain's order, and the Position at which to continue. It may run during a Commit.
 func (t *Table) ListChanges(query Query) (changes []chain.NonceUse, next int, hasMore bool) {
 	t.mutex.RLock()
-	records := t.records
+	records, recordCount := t.records, t.committed.totals.RecordCount
 	t.mutex.RUnlock()
-	for next = query.Position; next < len(records) && records[next].height <= query.LastHeight; next++ {
-		switch stored := &records[next]; {
+	for next = query.Position; next < recordCount; next++ {
+		switch stored := records.Get(next); {
+		case stored.height > query.LastHeight:
+			return changes, next, false
 		case stored.isOpening() && query.SkipsOpenings, !stored.isOpening() && query.SkipsReplacements:
 		case !query.PublicKey.IsZero() && stored.key != query.PublicKey.Bytes():
 		case len(changes) == query.Limit:

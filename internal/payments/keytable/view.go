@@ -25,7 +25,7 @@ func (t *Table) GetCommitted() *View { return &t.committed }
 
 // NewChild returns the view on which a child block is executed.
 func (v *View) NewChild() View {
-	if v.totals.RecordCount == len(v.table.records) {
+	if v.totals.RecordCount == v.table.committed.totals.RecordCount {
 		return v.table.committed
 	}
 	return View{table: v.table, totals: v.totals, layer: v.layer}
@@ -56,25 +56,21 @@ func (v *View) findLatest(account uint32) int32 {
 
 // CountKeys returns the number of keys that account has had, a pending one included. It is 0 if the account does not exist.
 func (v *View) CountKeys(account uint32) int {
-	if latest := v.getRecord(v.findLatest(account)); latest != nil {
-		return int(latest.number) + 1
+	if position := v.findLatest(account); position != noRecord {
+		return int(v.getRecord(position).number) + 1
 	} else if int(account) < v.table.genesis.AccountCount {
 		return 1
 	}
 	return 0
 }
 
-// getRecord returns nil for noRecord.
-func (v *View) getRecord(position int32) *record {
-	if position == noRecord {
-		return nil
-	}
+func (v *View) getRecord(position int32) record {
 	for current := v.layer; current != nil; current = current.parent {
 		if position >= current.firstPosition && len(current.records) > 0 {
-			return &current.records[position-current.firstPosition]
+			return current.records[position-current.firstPosition]
 		}
 	}
-	return &v.table.records[position]
+	return v.table.records.Get(int(position))
 }
 
 // Authority says whether a block may hold a transfer, as far as its accounts and its key are concerned.
@@ -93,7 +89,7 @@ const (
 
 // CheckTransfer decides for the block at height, which is the view's own block or a child of it.
 func (v *View) CheckTransfer(transfer *chain.Transfer, height uint64) Authority {
-	if len(v.table.replacements) == 0 && v.layer == nil && transfer.SenderKey.IsZero() && transfer.PublicKey.IsZero() &&
+	if committed := &v.table.committed.totals; committed.RecordCount == committed.OpenedCount && v.layer == nil && transfer.SenderKey.IsZero() && transfer.PublicKey.IsZero() &&
 		int(max(transfer.From, transfer.To)) < v.table.genesis.AccountCount {
 		return Authorized
 	}
@@ -115,9 +111,9 @@ func (v *View) CheckTransfer(transfer *chain.Transfer, height uint64) Authority 
 }
 
 // findOpening returns the first record of an opened account of the view.
-func (v *View) findOpening(account uint32) *record {
-	if index := int(account) - v.table.genesis.AccountCount; index < len(v.table.openings) {
-		return &v.table.records[v.table.openings[index]]
+func (v *View) findOpening(account uint32) record {
+	if position := v.table.findOpening(account); position != noRecord {
+		return v.table.records.Get(int(position))
 	}
 	stored := v.getRecord(v.findLatest(account))
 	for !stored.isOpening() {
@@ -128,7 +124,9 @@ func (v *View) findOpening(account uint32) *record {
 
 // FindKey returns the Key.Number of key among those of account, or -1, and whether it is in force at height.
 func (v *View) FindKey(account uint32, key chain.PublicKey, height uint64) (number int, authority Authority) {
-	for stored := v.getRecord(v.findLatest(account)); stored != nil; stored = v.getRecord(stored.previous) {
+	for position := v.findLatest(account); position != noRecord; {
+		stored := v.getRecord(position)
+		position = stored.previous
 		hasBegun := stored.height+v.table.genesis.Parameters.Depth <= height
 		if isMatch := !key.IsZero() && stored.key == key.Bytes(); isMatch && !hasBegun {
 			return int(stored.number), Early
@@ -152,9 +150,12 @@ func (v *View) CheckChange(change *chain.Payment, height uint64) chain.Outcome {
 		}
 		return chain.Accepted
 	}
-	latest := v.getRecord(v.findLatest(change.From))
+	position := v.findLatest(change.From)
+	if position == noRecord {
+		return chain.Accepted
+	}
+	latest := v.getRecord(position)
 	switch number, _ := v.FindKey(change.From, change.PublicKey, height); {
-	case latest == nil:
 	case number >= 0:
 		return chain.KeyReused
 	case latest.height+v.table.genesis.Parameters.Depth > height:
@@ -184,8 +185,8 @@ func (v *View) AddChange(change *chain.Payment, height uint64) {
 // linkRecord sets the derived fields of the next record, and counts it.
 func (v *View) linkRecord(added *record) {
 	added.previous = v.findLatest(added.account)
-	if previous := v.getRecord(added.previous); previous != nil {
-		added.number = previous.number + 1
+	if added.previous != noRecord {
+		added.number = v.getRecord(added.previous).number + 1
 	} else if !added.isOpening() {
 		added.number = 1
 	}
