@@ -30,7 +30,7 @@ func (w *world) checkSettledNetwork() {
 	operator := drawElement(w.random, w.operators...)
 	w.checkStatus(operator, operator.directory)
 	w.checkSettledArchiveCount()
-	w.checkDamageIsRepaired()
+	w.checkDamageIsRepaired(operator)
 	drawElement(w.random, w.checkUpStopsNoNode, w.checkAttachment, w.checkSavedSnapshot, w.checkExports, w.checkOldReads)(w.random, operator)
 }
 
@@ -69,17 +69,35 @@ func (w *world) checkSettledArchiveCount() {
 }
 
 // checkDamageIsRepaired requires that an archive node finds and repairs damage which no client reads.
-func (w *world) checkDamageIsRepaired() {
+func (w *world) checkDamageIsRepaired(operator *computer) {
 	for _, archive := range filterSlice(w.listArchives(), func(other nodeDirectory) bool { return w.storeCount == 0 && w.isDamaged(other.getDataPath()) }) {
 		height := readLocked(w, w.chain.getHeight)
 		var missing heights
+		hasRunUp := false
 		if !w.waitUntil(resumeTimeout, func() bool {
 			archive.machine.ReadDisk(func() { missing = newHeights(1, height).Subtract(readIntactHeights(archive.getDataPath())) })
+			// The archive node may find the damage after the remedies, and only `up` copies the blocks of a drained node.
+			if !hasRunUp && len(w.subtractServedHeights(missing)) > 0 {
+				hasRunUp = true
+				w.requireCommand(operator, "up")
+				return false
+			}
 			return readLocked(w, func() bool { return len(missing) == 0 || len(w.blocks.lost) > 0 })
 		}) {
 			w.fail("resume", "the disk of the archive node %s still lacks heights %s", archive.name, missing)
 		}
 	}
+}
+
+// subtractServedHeights leaves out the heights that are lost, or that the status of a running node lists.
+func (w *world) subtractServedHeights(missing heights) heights {
+	running := w.listRunningNodes()
+	return readLocked(w, func() heights {
+		for _, holder := range running {
+			missing = missing.Subtract(holder.status.HistoryRanges)
+		}
+		return missing.Subtract(w.blocks.lost)
+	})
 }
 
 // checkUpStopsNoNode permits a start, since only the other operator's directory may list a node whose files are gone.
