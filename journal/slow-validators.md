@@ -39,6 +39,11 @@ Simulated: 600 validators on 150 machines at cost 0.5, with stolen time. The fau
 
 No transfer took over 943 ms afterwards. The p99 of 8 s is that of the first second, in which a slow disk's own clients wait 500 ms before they resend. So it is up to 1.54 times that of the paused fifth on the same seed.
 On 150 real machines, 18 s with slow disks took 192/565/850, and 14 s with the same fifth paused 190/578/980.
+At 40,000/s, in one run each of about 15 s, slow cores took 297/854/1,477, slow links 286/955/1,787, and the paused fifth 268/856/1,520.
+Steady runs there accepted 99% by samples up to 40,000/s, and 79% at 50,000/s, where the p99 was 1.2 s.
+
+With 2,000 simulated validators at 5,000/s, one seed and 3 s, the p99 was 452 with a paused fifth, 524 with slow disks, 385 with slow cores and 467 with slow links.
+In the third second it was 220, 219, 369 and 222, so slow cores at a low rate are the last to be avoided.
 
 Each change by itself:
 
@@ -75,12 +80,16 @@ A node stays avoided for up to 4 s after it has recovered.
 - **Half the tolerance** changed the p99 with slow cores by under 30 ms in either direction.
 - **Reporting a late node as `lagging`,** so that its clients resend at once: the slowest transfers of four seeds went from 2,016 to 2,727 ms to 1,992 to 2,582, and 10 to 20 healthy nodes were reported too.
 - **A longer wait for the relay behind a poor link,** to save its fetches: the node then lacked accepted blocks, and was suspected.
+- **Opening the streams of new roots within 500 ms,** instead of 5 s: no gain in four seeds of eight cases at 35,000/s.
+- **A handover at a quarter of the lateness** for a proposer that is far busier than most: of three seeds it changed one, from 3,065 to 2,952 ms.
 - **More follow-up rounds,** in three forms, did not speed up a suspicion. Its tail is the spread of the last heartbeat.
 
 ## What stands in the way
 
-**A slow fifth that includes the proposer misses 2 s at four fifths of the capacity.** With slow cores the slowest transfers took 2.0 to 2.7 s in five seeds, and with slow links 1.8 to 2.1 s in four, and up to 4.9 s in earlier runs. A paused fifth with the proposer took 1.5 to 2.6 s.
-The successor's first block comes after 500 to 700 ms. Its backlog then travels in blocks of two to three times the usual size, through relays whose slow members are not all flagged before about 1.5 s, on machines with a quarter of their CPU to spare.
+**A slow fifth that includes the proposer misses 2 s at four fifths of the capacity.** In four simulated seeds at 35,000/s the slowest transfer took 1.9 to 2.9 s with slow cores, 1.5 to 3.5 s with slow links, and 1.2 to 1.9 s with the same fifth paused. Other runs reached 4.7 s.
+Without the proposer, slow cores and links stayed under 2 s, with 1.1 to 1.6 times the paused fifth's p99 over the first 2 s.
+A proposer with a third of its core sends a block every 200 ms instead of 105. Its transfers wait in its sockets, which neither it nor its backups count as lateness, so it kept the role for 1.4 to over 3 s.
+The backlog then travels in blocks of two to three times the usual size, on machines with a quarter of their CPU to spare. `TestP3NearCapacityWhenTheProposersCoreSlowsDown` shows it.
 
 **The steady median is still 2.3 times its limit.** Of 171 ms at 5,000/s, 95 pass before the entry validator sees the block: half a batch interval, half a block interval, and two trips. The other 75 are the farthest site's locks and their answers.
 A uniform sample needs every site, so only a count could save that crossing. Shorter intervals cost syncs, wake-ups and datagrams, which are half of the CPU time at that rate. I changed neither.

@@ -86,3 +86,15 @@ func TestOnlyValidatorsThatAreSlowerThanTheirPeersAreAvoided(t *testing.T) {
 		})
 	}
 }
+
+func TestP3NearCapacityWhenTheProposersCoreSlowsDown(t *testing.T) {
+	t.Parallel()
+	expectLateOnlyWithFault(t, chain.VerifyAll, func(c *Cluster, hasFault bool) (since time.Duration) {
+		if c.startLoad(3700, 2*time.Second); hasFault {
+			c.findProposer().machine.slowdown = 3
+		}
+		since = c.now
+		c.runFor(3 * time.Second)
+		return since
+	})
+}
