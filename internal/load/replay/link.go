@@ -20,9 +20,10 @@ const (
 	remoteExchangeInterval = 50 * time.Millisecond
 	// exchangeTimeout exceeds connectTimeout. A call that fails is repeated.
 	exchangeTimeout = 5 * time.Second
-	// silenceTimeout is how long a call may take before other generators take over the jobs.
-	silenceTimeout = 500 * time.Millisecond
-	retryInterval  = 200 * time.Millisecond
+	// A call may take silenceTimeout, and moveTime for each row that is due or queued, before other generators take over the jobs. Those take
+	// about that long to get them. A needless move of a backlog would delay their own calls, and so cause the next one.
+	silenceTimeout, moveTime = 500 * time.Millisecond, 40 * time.Microsecond
+	retryInterval            = 200 * time.Millisecond
 	// signingChunkSize is the fewest signatures that are worth a goroutine.
 	signingChunkSize = 128
 )
@@ -55,7 +56,8 @@ type link struct {
 	// err is the error of the last call, or nil if it succeeded.
 	err error
 	// callStart is zero between calls.
-	callStart time.Time
+	callStart   time.Time
+	callTimeout time.Duration
 }
 
 // delivery is the outcomes of one exchange.
@@ -95,7 +97,7 @@ func (l *link) callGenerator(ctx context.Context, request exchangeRequest) (exch
 	defer cancel()
 	request.Sequence, request.Recheck = l.sequence, l.recheck
 	l.mutex.Lock()
-	l.callStart = time.Now()
+	l.callStart, l.callTimeout = time.Now(), silenceTimeout+moveTime*time.Duration(l.stats.Outstanding+len(l.rows)+len(request.Jobs))
 	l.mutex.Unlock()
 	response, err := l.exchange(ctx, request)
 	l.mutex.Lock()
@@ -145,7 +147,7 @@ func (l *link) getState() (client.PoolStats, error) {
 func (l *link) isResponsive() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.err == nil && (l.callStart.IsZero() || time.Since(l.callStart) < silenceTimeout)
+	return l.err == nil && (l.callStart.IsZero() || time.Since(l.callStart) < l.callTimeout)
 }
 
 // takeRequest moves one batch of the queue into a request, and reports whether jobs remain.
