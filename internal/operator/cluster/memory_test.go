@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestNodesThatExceedTheirHostsMemoryAreRefused(t *testing.T) {
@@ -48,4 +50,17 @@ func TestNewNetworkAllowsOnlyTheOpeningsThatItsHostsCanHold(t *testing.T) {
 	require.Error(t, checkMemory(placeNodes(180), locations, DefaultAccountCount, limit, 60))
 	require.ErrorContains(t, checkMemory(placeNodes(150), locations, DefaultAccountCount, chain.MaxOpenedAccounts, 300),
 		"150 nodes with 100000 accounts and up to 1000000 opened accounts would need 8.4 GiB of memory, but host b:1 has 3.8 GiB")
+}
+
+// Load takes the same memory however few accounts the network has.
+func TestAcceptedHostHasTheMemoryForItsNodesUnderLoad(t *testing.T) {
+	const nodeCount = 150
+	locations := []location{{host: "a:1", site: "site0", memoryBytes: 3900 << 20}}
+	var current spec.State
+	require.NoError(t, placeGenesisNodes(&current, locations, UpOptions{NodeCount: nodeCount}))
+	var violation error
+	if required := uint64(nodeCount * maxBaseMemoryBytes); checkMemory(&current, locations, DefaultAccountCount, 1, nodeCount) == nil && required > locations[0].memoryBytes {
+		violation = fmt.Errorf("load may take %d bytes, but the host has %d", required, locations[0].memoryBytes)
+	}
+	knownissue.ExpectFailure(t, "small-network-load-memory", violation)
 }
