@@ -74,3 +74,5 @@ It had 40,000 to 101,000 refusals against 109,000 to 144,000. The new build had 
 - **Late answers as a further sign of congestion.** 600 validators held 160,000 transfers with it, and without.
 - **Counting refusals as congestion in the Pool.** It retries so fast that it is congested anyway.
 - Giving each generator its own accounts would remove the interleaved nonces. That changes the load, so I left it.
+- **The block interval falls by only 2 ms a block,** so it needs 5 s from 150 ms. `sim --family overload --seed 36 --seeds 1 --max-nodes 30` measures 2 s after its backlog, meets an interval of 140 ms, and has a p99 of 349 ms
+  against a limit of 342. It is the one failure in 160 seeds, of which `e61d8206` failed none. A faster fall on idle machines changed nothing there, so I reverted it.
