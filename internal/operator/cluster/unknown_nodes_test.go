@@ -154,11 +154,10 @@ func TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped(t *testing.T) 
 		stoppedNames []string
 		// informedNames have n2 in their roster.
 		informedNames []string
-		isRefused     bool
 	}{
-		"running":               {[]string{"n0", "n1"}, []string{"n0"}, true},
-		"silent":                {[]string{"n0", "n1", "n2"}, []string{"n0", "n1"}, true},
-		"in an outdated roster": {[]string{"n0", "n1", "n2"}, []string{"n0"}, false},
+		"running":               {[]string{"n0", "n1"}, []string{"n0"}},
+		"silent":                {[]string{"n0", "n1", "n2"}, []string{"n0", "n1"}},
+		"silent, in one roster": {[]string{"n0", "n1", "n2"}, []string{"n0"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -171,10 +170,8 @@ func TestDownFindsAnUnregisteredHostWhileAllListedNodesAreStopped(t *testing.T) 
 			for _, informedName := range test.informedNames {
 				recordMembers(t, agents[0], informedName, nodes)
 			}
-			if test.isRefused {
-				requireUncheckedShutdown(t, outdated, "no listed host controls n2")
-				require.NoError(t, addHosts(t.Context(), outdated, []string{agents[1].address}))
-			}
+			requireUncheckedShutdown(t, outdated, "no listed host controls n2")
+			require.NoError(t, addHosts(t.Context(), outdated, []string{agents[1].address}))
 			runDown(t, outdated)
 			_, running := listHostedNames(t, agents[1])
 			require.Empty(t, running)
