@@ -134,3 +134,40 @@ func TestDownCancelsTheFirstStartOnASpareHost(t *testing.T) {
 	require.Len(t, failures, 1)
 	require.Contains(t, failures[0].Reason, host.ErrNetworkStopped.Error())
 }
+
+func TestCommandFromBeforeADeletionLeavesNothingOnAHost(t *testing.T) {
+	t.Parallel()
+	first := newNetwork(t)
+	listed, spare := startAgent(t, first, host.Options{Site: "east"}), startAgent(t, first, host.Options{Site: "west"})
+	startOnAgents(t, first, 2, listed)
+	require.NoError(t, addHosts(t.Context(), first, []string{spare.address}))
+	second := attachNetwork(t, first)
+	current, err := second.ReadState()
+	require.NoError(t, err)
+	genesis, err := second.GetGenesis()
+	require.NoError(t, err)
+	ctx := spec.WithStopWatch(t.Context())
+	watch := spec.GetStopWatch(ctx)
+	watch.BeganAt = watch.BeganAt.Add(-time.Hour)
+	_, err = watch.DescribeHost(ctx, spare.address, host.NewLocal(spare.options))
+	require.NoError(t, err)
+	delayedStart := watch.GetCommandStart(spare.address)
+	delayedStart.Age = 0
+	_, err = Down(t.Context(), first, DownOptions{Delete: true})
+	require.NoError(t, err)
+
+	for _, hosting := range []*testAgent{listed, spare} {
+		entry := spec.NodeEntry{Node: inventory.Node{Name: "n2", Site: hosting.options.Site, Host: hosting.address}, FirstRelease: host.DefaultRelease}
+		_, _, err = createOnHosts(ctx, second, current, []spec.NodeEntry{entry}, provisioning{})
+		require.ErrorIs(t, err, spec.ErrNetworkStopped)
+	}
+	local := host.NewLocal(spare.options)
+	require.ErrorIs(t, local.Install(ctx, host.Installation{Genesis: genesis.Bytes(), CommandStart: delayedStart}), host.ErrNetworkStopped)
+	genesisHash, err := local.GetGenesisHash()
+	require.NoError(t, err)
+	require.Zero(t, genesisHash)
+
+	require.NoError(t, local.Install(ctx, host.Installation{Genesis: genesis.Bytes()}), "a restore installs the same genesis")
+	_, err = local.CreateNodes(ctx, host.CreateRequest{CommandStart: delayedStart})
+	require.ErrorIs(t, err, host.ErrNetworkStopped)
+}

@@ -93,16 +93,22 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 	if len(current.Hosts) > 0 {
 		registry = network.SignRegistry(current)
 	}
-	hasAccounts, installFailures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, _ string, target host.Host) (bool, error) {
-		description, err := target.Describe(ctx)
+	watch := spec.GetStopWatch(ctx)
+	hasAccounts, installFailures := observe.CallHosts(ctx, group, observe.ActionTimeout, func(ctx context.Context, address string, target host.Host) (bool, error) {
+		description, err := watch.DescribeHost(ctx, address, target)
 		if err == nil && description.GenesisHash != genesis.Hash {
-			err = target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encodedSettings})
+			err = target.Install(ctx, host.Installation{Genesis: genesis.Bytes(), Settings: encodedSettings, CommandStart: watch.GetCommandStart(address)})
 			if err == nil && description.KeepsRegistry && len(registry.Hosts) > 0 { // Its agent fetches the policy from those hosts.
 				_, err = host.MergeRegistryTask.Call(ctx, target, registry)
 			}
 		}
 		return description.HasAccounts, err
 	})
+	for _, err := range installFailures {
+		if errors.Is(err, spec.ErrNetworkStopped) { // No other host would take the nodes.
+			return nil, nil, err
+		}
+	}
 	dropFailedHosts(installFailures)
 	holders := collections.Filter(group.Addresses, func(address string) bool { return hasAccounts[address] })
 	receivers := group
@@ -121,6 +127,7 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores, Verify: current.Settings.Verify,
 			RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
 			EmulatedRoundTripMs: current.Settings.BuildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
+			CommandStart: watch.GetCommandStart(address),
 		})
 	})
 	dropFailedHosts(createFailures)

@@ -30,7 +30,7 @@ func (l *Local) CreateNodes(ctx context.Context, request CreateRequest) ([]NodeI
 	var nodes []NodeInfo
 	err := l.runHostLocked(ctx, func() error {
 		genesisHash, err := l.GetGenesisHash()
-		if err != nil || genesisHash.IsZero() {
+		if err = cmp.Or(err, l.checkNotCanceled(request.CommandStart)); err != nil || genesisHash.IsZero() {
 			return cmp.Or(err, errNoNetwork)
 		}
 		if err := l.writeSettings(request.Settings); err != nil {

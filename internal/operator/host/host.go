@@ -95,8 +95,9 @@ type Description struct {
 	IncompatibleReleases []string `json:"incompatible_releases,omitempty"`
 	// KeepsRegistry is false for an agent of release 4.
 	KeepsRegistry bool `json:"keeps_registry,omitempty"`
-	// Policy is nil for an agent of release 4.
-	Policy *credential.Summary `json:"policy,omitempty"`
+	// Policy and LastStop are nil for an agent of release 4.
+	Policy   *credential.Summary `json:"policy,omitempty"`
+	LastStop *NetworkStop        `json:"last_stop,omitempty"`
 	// Settings is the last Installation.Settings or CreateRequest.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }
@@ -106,6 +107,8 @@ type Installation struct {
 	// Genesis is the contents of chain.GenesisFileName.
 	Genesis  []byte          `json:"genesis"`
 	Settings json.RawMessage `json:"settings"`
+	// CommandStart, if it is before the host's last RecordStopTask, fails the call.
+	CommandStart CommandStart `json:"command_start,omitzero"`
 }
 
 // CreateRequest is the argument of Host.CreateNodes.
@@ -124,6 +127,8 @@ type CreateRequest struct {
 	SnapshotHash chain.Hash `json:"snapshot_hash,omitzero"`
 	// Cuts are the partitions that the nodes are in from the start.
 	Cuts []uint64 `json:"cuts,omitempty"`
+	// CommandStart, if it is before the host's last RecordStopTask, fails the call.
+	CommandStart CommandStart `json:"command_start,omitzero"`
 }
 
 // NodeSpec describes one node to create.

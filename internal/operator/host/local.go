@@ -175,7 +175,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	return Description{
 		ID: hostID, AgentVersion: GetProgramVersion().Version, Platform: GetProgramVersion().Platform, ReleaseKey: l.options.ReleaseKey,
 		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases, IncompatibleReleases: l.listIncompatibleReleases(releases),
-		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(), KeepsRegistry: true, Policy: l.summarizePolicy(),
+		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(), KeepsRegistry: true, Policy: l.summarizePolicy(), LastStop: new(l.readLastStop()),
 		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil
 }
@@ -187,7 +187,7 @@ func (l *Local) Install(ctx context.Context, installation Installation) error {
 		return err
 	}
 	return l.runHostLocked(ctx, func() error {
-		if err := l.CheckNetwork(genesis.Hash); err != nil {
+		if err := cmp.Or(l.checkNotCanceled(installation.CommandStart), l.CheckNetwork(genesis.Hash)); err != nil {
 			return err
 		}
 		genesisPath := l.getPath(GenesisDirectoryName, chain.GenesisFileName)
@@ -224,7 +224,6 @@ func (l *Local) deleteNetwork(ctx context.Context, preconditions Preconditions) 
 	err = errors.Join(
 		statefile.RemoveMatching(l.Environment.Files, l.getPath(nodesDirectoryName), nodeEntryPattern),
 		statefile.RemoveMatchingOrUnlink(l.Environment.Files, l.getPath(snapshotsDirectoryName), snapshotEntryPattern),
-		statefile.RemoveTree(l.Environment.Files, l.getPath(stopFileName)), statefile.RemoveTree(l.Environment.Files, l.getPath(downFileName)),
 		statefile.RemoveTree(l.Environment.Files, l.getPath(settingsFileName)), l.deleteRegistry())
 	// An operator who shares the root directory still needs the genesis.
 	if err == nil && !statefile.Exists(l.getPath(OperatorStateFileName)) {

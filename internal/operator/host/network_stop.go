@@ -10,13 +10,14 @@ import (
 )
 
 // These files hold NetworkStop.UnixNs and NetworkStop.DownUnixNs. They are in the root directory, since a host that
-// has no genesis or node yet needs them too: an earlier command may be about to create its first node.
+// has no genesis or node yet needs them too: an earlier command may be about to create its first node. For the
+// same reason they outlast the network's deletion.
 const (
 	stopFileName = "stopped-at"
 	downFileName = "down-at"
 )
 
-// ErrNetworkStopped refuses a start for a command that began before the network was stopped.
+// ErrNetworkStopped refuses an installation, a new node or a start for a command that began before the network was stopped.
 var ErrNetworkStopped = errors.New("canceled, because the network was stopped")
 
 // RecordStopRequest is the request of RecordStopTask.
@@ -69,11 +70,18 @@ func (l *Local) readLastStop() NetworkStop {
 	return NetworkStop{unixNs, time.Since(time.Unix(0, unixNs)), downUnixNs}
 }
 
+func (l *Local) checkNotCanceled(start CommandStart) error {
+	if start.IsBefore(l.readLastStop()) {
+		return ErrNetworkStopped
+	}
+	return nil
+}
+
 // startUnlessCanceled is startNode for a command that no stop has canceled. It checks again after the launch,
 // because a stop in between may have listed the nodes before this one had ever run.
 func (l *Local) startUnlessCanceled(ctx context.Context, current *record, request ActionRequest) error {
-	if request.CommandStart.IsBefore(l.readLastStop()) {
-		return ErrNetworkStopped
+	if err := l.checkNotCanceled(request.CommandStart); err != nil {
+		return err
 	}
 	if err := l.startNode(ctx, current, request); err != nil || !request.CommandStart.IsBefore(l.readLastStop()) {
 		return err

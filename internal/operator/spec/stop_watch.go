@@ -79,3 +79,17 @@ func (w *stopWatch) CheckReports(requestedAt time.Time, reports map[string][]hos
 	}
 	return nil
 }
+
+// DescribeHost returns the description of target, and applies CheckReports to its last stop, which a host without nodes
+// reports nowhere else. It asks again if the answer took so long that the stop may have come after the command began.
+func (w *stopWatch) DescribeHost(ctx context.Context, address string, target host.Host) (host.Description, error) {
+	for isRepeated := false; ; isRepeated = true {
+		requestedAt := time.Now()
+		description, err := target.Describe(ctx)
+		if err != nil || description.LastStop == nil {
+			return description, err
+		} else if isRepeated || !w.GetCommandStart(address).IsBefore(*description.LastStop) {
+			return description, w.CheckReports(requestedAt, map[string][]host.NodeStatus{address: {{LastStop: *description.LastStop}}})
+		}
+	}
+}
