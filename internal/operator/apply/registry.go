@@ -19,16 +19,19 @@ import (
 const registryCopyCount = 7
 
 // PublishRegistry registers the hosts that have answered in observed, and sends the registry to those that lack it.
-func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observation) error {
+// isPublished is false if hosts with nodes have answered that can keep a registry, and none of them has this one.
+func (e *Executor) PublishRegistry(ctx context.Context, observed observe.Observation) (isPublished bool, err error) {
 	current, err := e.registerHosts(ctx, func(address string) bool { return observed.SilentHosts[address] == "" })
 	if err != nil || len(current.Hosts) == 0 {
-		return err
+		return true, err
 	}
 	ownDigest := host.ComputeRegistryDigest(e.SignRegistry(current).Encode())
-	e.SendRegistry(ctx, current, collections.Filter(slices.Collect(maps.Keys(observed.RegistryDigests)), func(address string) bool {
-		return observed.RegistryDigests[address] != ownDigest
-	}))
-	return context.Cause(ctx)
+	addresses := slices.Collect(maps.Keys(observed.RegistryDigests))
+	isStored, _ := e.SendRegistry(ctx, current, collections.Filter(addresses, func(address string) bool { return observed.RegistryDigests[address] != ownDigest }))
+	withNodes := collections.Filter(addresses, func(address string) bool { return observed.RegistryDigests[address] != "" })
+	return len(withNodes) == 0 || slices.ContainsFunc(withNodes, func(address string) bool {
+		return isStored[address] || observed.RegistryDigests[address] == ownDigest
+	}), context.Cause(ctx)
 }
 
 // PublishHosts is PublishRegistry for a command that has no observation of all hosts.
@@ -40,7 +43,8 @@ func (e *Executor) PublishHosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return e.PublishRegistry(ctx, observed)
+	_, err = e.PublishRegistry(ctx, observed)
+	return err
 }
 
 // PublishDepartures sends the registry to some hosts of active nodes, after nodes have drained or were deleted.
@@ -76,23 +80,25 @@ func (e *Executor) registerHosts(ctx context.Context, hasAnswered func(address s
 }
 
 // SendRegistry merges the registry of current into the copies at addresses. It reports and returns the hosts that
-// fail. One copy suffices, because every reader merges those of all hosts. An agent of release 4 keeps none.
-func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addresses []string) (failures map[string]error) {
+// fail. One copy suffices, because every reader merges those of all hosts. An agent of release 4 keeps none,
+// so it neither fails nor has stored one.
+func (e *Executor) SendRegistry(ctx context.Context, current *spec.State, addresses []string) (isStored map[string]bool, failures map[string]error) {
 	if len(current.Hosts) == 0 {
-		return nil
+		return nil, nil
 	}
 	signed := e.SignRegistry(current)
-	_, failures = observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (struct{}, error) {
+	isStored, failures = observe.CallHosts(ctx, e.NewHostGroup(current, addresses), observe.QueryTimeout, func(ctx context.Context, _ string, target host.Host) (bool, error) {
 		description, err := target.Describe(ctx)
 		if err := cmp.Or(err, current.CheckNotRestoredSince(description)); err != nil || !description.KeepsRegistry {
-			return struct{}{}, err
+			return false, err
 		}
-		return host.MergeRegistryTask.Call(ctx, target, signed)
+		_, err = host.MergeRegistryTask.Call(ctx, target, signed)
+		return err == nil, err
 	})
 	if err := plan.JoinHostFailures(failures); err != nil {
 		e.ReportProgress("the network's registry was not stored on %v", err)
 	}
-	return failures
+	return isStored, failures
 }
 
 // ClaimNames returns the first of count consecutive name indexes, from minIndex on, that no other directory gets.

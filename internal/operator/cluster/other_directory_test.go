@@ -67,7 +67,8 @@ func TestDirectoryReadsTheRegistryOfAHostWithoutNodes(t *testing.T) {
 	require.NoError(t, addHosts(t.Context(), network, []string{added.address}))
 	current, err := network.ReadState()
 	require.NoError(t, err)
-	require.Empty(t, network.SendRegistry(t.Context(), current, []string{emptied.address}))
+	_, failures := network.SendRegistry(t.Context(), current, []string{emptied.address})
+	require.Empty(t, failures)
 
 	nextCommand, err := apply.NewExecutor(outdated.GetDirectory())
 	require.NoError(t, err)
@@ -101,4 +102,28 @@ func TestFirstReleaseIsARollbackEvenIfItWasAddedLast(t *testing.T) {
 	isRollback, err := classifyReleaseChange(t.Context(), network, getStatuses(t, network), host.DefaultRelease)
 	require.NoError(t, err)
 	require.True(t, isRollback)
+}
+
+func TestUpFailsUntilAHostHasStoredTheAddedHost(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	listed, spare := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
+	startOnAgents(t, network, 2, listed)
+	outdated := attachNetwork(t, network)
+	registryPath := filepath.Join(listed.options.RootDirectory, host.GenesisDirectoryName, "registry.json")
+	require.NoError(t, os.Remove(registryPath))
+	require.NoError(t, os.MkdirAll(filepath.Join(registryPath, "fails-each-write"), 0o700))
+	options := UpOptions{HostAddresses: []string{listed.address, spare.address}}
+	for range 2 {
+		_, err := Up(t.Context(), network, options)
+		require.ErrorContains(t, err, "no host with a node has stored the list of hosts")
+	}
+
+	require.NoError(t, os.RemoveAll(registryPath))
+	_, err := Up(t.Context(), network, options)
+	require.NoError(t, err)
+	require.NoError(t, outdated.AdoptChanges(t.Context()))
+	hosts, err := outdated.ListHosts()
+	require.NoError(t, err)
+	require.Len(t, hosts, 2)
 }

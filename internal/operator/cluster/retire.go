@@ -225,7 +225,7 @@ func uninstallHosts(ctx context.Context, network *apply.Executor, group observe.
 
 // forgetHosts removes the hosts at addresses, and their nodes, from the state. It tells the other hosts first,
 // because an interrupted command can be repeated only while this directory lists them. Other directories read
-// the registries of hosts with nodes, so without force one of those must have stored the removal.
+// the registries of hosts with nodes, so without force one of those must have stored the removal, unless all have agents of release 4.
 func forgetHosts(ctx context.Context, network *apply.Executor, addresses []string, force bool) error {
 	forget := func(current *spec.State) error {
 		remaining := collections.Filter(current.Hosts, func(record inventory.HostRecord) bool { return !slices.Contains(addresses, record.Address) })
@@ -243,11 +243,12 @@ func forgetHosts(ctx context.Context, network *apply.Executor, addresses []strin
 	} else if err := forget(planned); err != nil {
 		return err
 	}
-	failures := network.SendRegistry(ctx, planned, network.GroupAllHosts(planned).Addresses)
+	isStored, failures := network.SendRegistry(ctx, planned, network.GroupAllHosts(planned).Addresses)
 	present := collections.Filter(planned.Nodes, spec.NodeEntry.IsPresent)
+	hasFailed := slices.ContainsFunc(present, func(entry spec.NodeEntry) bool { return failures[entry.Host] != nil })
 	if err := context.Cause(ctx); err != nil {
 		return err
-	} else if !force && len(present) > 0 && !slices.ContainsFunc(present, func(entry spec.NodeEntry) bool { return failures[entry.Host] == nil }) {
+	} else if !force && hasFailed && !slices.ContainsFunc(present, func(entry spec.NodeEntry) bool { return isStored[entry.Host] }) {
 		return errors.New("no host with a node has stored the removal, so other directories cannot follow it: run the command again when one answers, or pass --force")
 	}
 	return updateHosts(ctx, network, forget)

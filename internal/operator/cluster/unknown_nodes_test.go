@@ -188,7 +188,8 @@ func TestDirectoryFollowsAHostThatOnlyOneRegistryLists(t *testing.T) {
 	require.NoError(t, addHosts(t.Context(), network, []string{added.address}))
 	current, err := network.ReadState()
 	require.NoError(t, err)
-	require.Empty(t, network.SendRegistry(t.Context(), current, []string{first.address}))
+	_, failures := network.SendRegistry(t.Context(), current, []string{first.address})
+	require.Empty(t, failures)
 
 	runDown(t, outdated)
 	stored, err := outdated.ReadState()

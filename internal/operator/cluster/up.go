@@ -67,7 +67,8 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 			return nil, err
 		}
 	}
-	if err := cmp.Or(network.PublishRegistry(ctx, observed), bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease)); err != nil {
+	isPublished, err := network.PublishRegistry(ctx, observed)
+	if err := cmp.Or(err, bindAndCheckReleases(ctx, network, observed.Nodes, options.ToRelease)); err != nil {
 		return nil, err
 	}
 	statuses, wasUpgraded := observed.Nodes, network.CheckUpgraded() == nil
@@ -143,6 +144,10 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 	})
 	if len(failed) > 0 && options.MinReady == 0 {
 		return nil, fmt.Errorf("%w\nThe other nodes serve; --min-ready accepts a share of failures", observe.NewNodeFailure("serve", failed))
+	}
+	if !isPublished && len(options.HostAddresses) > 0 {
+		return nil, errors.New("the nodes serve, but no host with a node has stored the list of hosts, so the commands of other directories, " +
+			"such as 'credential revoke', may miss a host: run the command again when one can write to its disk")
 	}
 	return observe.BuildReport(statuses), err
 }
