@@ -134,6 +134,7 @@ func loadChosenBackup(ctx context.Context, network *apply.Executor, bucket *obje
 	if err != nil {
 		return nil, nil, err
 	}
+	allBackups := backups
 	if index := slices.IndexFunc(backups, func(listed listedBackup) bool { return interrupted != nil && listed.key == interrupted.Backup }); index >= 0 && height == 0 {
 		backups = backups[index : index+1]
 	}
@@ -149,9 +150,11 @@ func loadChosenBackup(ctx context.Context, network *apply.Executor, bucket *obje
 	if err != nil {
 		return nil, nil, fmt.Errorf("the backup at height %d cannot be used: %w", chosen.height, err)
 	}
-	// The latest backup of the chain may have the setting that a backup of release 4 lacks. Its damage must not fail this restore.
-	if latest, err := readManifest(ctx, bucket, backups[len(backups)-1].key); err == nil {
-		c.UsesAPITLS = cmp.Or(c.UsesAPITLS, latest.UsesAPITLS)
+	// A backup of release 4 takes the setting from the highest backup that has it. The damage of another must not fail this restore.
+	for index := len(allBackups) - 1; index >= 0 && c.UsesAPITLS == nil; index-- {
+		if other, err := readManifest(ctx, bucket, allBackups[index].key); err == nil {
+			c.UsesAPITLS = other.UsesAPITLS
+		}
 	}
 	if height == 0 {
 		if other, err := c.findUnrelatedBackup(ctx, backups); err != nil {

@@ -143,25 +143,28 @@ func runAdditionToOutdatedHost(t *testing.T, restartsAgent bool) {
 	})
 }
 
-// restoreOnOneMachine replaces the network by its first backup, after editManifest, and reports whether the API then requires TLS.
-func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string, laterBackupCount int) bool {
-	location := filepath.Join(a.local.Root, "backup")
-	var first struct{ Height uint64 }
-	a.requireCommand(a.owners[0], "backup", location).decodeOutput(&first)
-	paths, err := filepath.Glob(filepath.Join(location, "manifests", "*"))
-	a.requireSuccess(err)
-	for _, path := range paths {
-		encoded, err := os.ReadFile(path)
-		edited := []byte(editManifest(string(encoded)))
-		editedPath := strings.Replace(path, chain.ComputeHash(encoded).String(), chain.ComputeHash(edited).String(), 1)
-		a.requireSuccess(errors.Join(err, os.Remove(path), os.WriteFile(editedPath, edited, 0o600)))
-	}
-	for range laterBackupCount {
-		a.sleep(policySpreadTimeout)
-		a.requireCommand(a.owners[0], "backup", location)
+// restoreOnOneMachine makes a backup for each of manifestEdits, and applies that edit to it. It replaces the network
+// by the first backup, and reports whether the API then requires TLS.
+func (a *accessWorld) restoreOnOneMachine(manifestEdits ...func(string) string) bool {
+	location, isEdited := filepath.Join(a.local.Root, "backup"), map[string]bool{}
+	backups := make([]struct{ Height uint64 }, len(manifestEdits))
+	for index, editManifest := range manifestEdits {
+		if index > 0 {
+			a.sleep(policySpreadTimeout)
+		}
+		a.requireCommand(a.owners[0], "backup", location).decodeOutput(&backups[index])
+		paths, err := filepath.Glob(filepath.Join(location, "manifests", "*"))
+		a.requireSuccess(err)
+		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return isEdited[path] }) {
+			encoded, err := os.ReadFile(path)
+			edited := []byte(editManifest(string(encoded)))
+			editedPath := strings.Replace(path, chain.ComputeHash(encoded).String(), chain.ComputeHash(edited).String(), 1)
+			a.requireSuccess(errors.Join(err, os.Remove(path), os.WriteFile(editedPath, edited, 0o600)))
+			isEdited[editedPath] = true
+		}
 	}
 	a.requireCommand(a.owners[0], "down", "--delete")
-	a.requireCommand(a.local, "restore", location, "--nodes=1", fmt.Sprint("--height=", first.Height))
+	a.requireCommand(a.local, "restore", location, "--nodes=1", fmt.Sprint("--height=", backups[0].Height))
 	return slices.ContainsFunc(a.listRunningNodes(), func(running *nodeProcess) bool {
 		return a.getBalanceStatus(running, "https", "") == http.StatusUnauthorized
 	})
@@ -169,7 +172,7 @@ func (a *accessWorld) restoreOnOneMachine(editManifest func(string) string, late
 
 func TestRestoreOnOneMachineKeepsTLS(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		if !a.restoreOnOneMachine(strings.Clone, 0) {
+		if !a.restoreOnOneMachine(strings.Clone) {
 			a.fail("ACS4", "no node asks for a token over HTTPS")
 		}
 	})
@@ -181,7 +184,7 @@ func removeTLSSetting(manifest string) string {
 
 func TestBackupOfRelease4GetsTLSFromALaterBackup(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		if !a.restoreOnOneMachine(removeTLSSetting, 1) {
+		if !a.restoreOnOneMachine(removeTLSSetting, strings.Clone, removeTLSSetting) {
 			a.fail("ACS4", "no node asks for a token over HTTPS")
 		}
 	})
@@ -190,7 +193,7 @@ func TestBackupOfRelease4GetsTLSFromALaterBackup(t *testing.T) {
 func TestRestoreOfABackupOfRelease4KeepsTLS(t *testing.T) {
 	var violation error
 	runAccessWorld(t, 1, func(a *accessWorld) {
-		if !a.restoreOnOneMachine(removeTLSSetting, 0) {
+		if !a.restoreOnOneMachine(removeTLSSetting) {
 			violation = errors.New("no node asks for a token over HTTPS")
 		}
 	})
