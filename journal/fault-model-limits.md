@@ -16,7 +16,7 @@ Each case has two situations that give a program the same inputs and need differ
 
 **What is done.** `recover` refuses on any trace of such a quorum, and starts a minority to listen for it. At the first contact the earlier epoch becomes `diverged` and keeps its blocks, and a client with a position gets `chain_replaced`.
 
-**Tests.** `TestRecoveryBesideAnUnrecordedQuorumIsReported` and `TestForcedRecoveryOfImagesBesideALaterQuorumIsReported`.
+**Tests.** `TestRecoveryBesideAnUnrecordedQuorumIsReported`, `TestForcedRecoveryOfImagesBesideALaterQuorumIsReported` and `TestRestoreAccountsForASilentHostThatTheHostsFileOmits`.
 
 ## An outcome of release 1 whose proof was pruned
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // testAgent is an agent on loopback.
@@ -111,6 +113,28 @@ func TestRestoreAccountsForASilentHostThatMissedTheDeletion(t *testing.T) {
 	require.NoError(t, host.NewLocal(host.Options{RootDirectory: agents[1].directory}).Uninstall(n.ctx))
 	require.NoError(t, os.WriteFile(hostsPath, []byte(agents[0].address), 0o600))
 	n.runCommand("restore %s --hosts %s --nodes 2", location, hostsPath)
+}
+
+func TestRestoreAccountsForASilentHostThatTheHostsFileOmits(t *testing.T) {
+	t.Parallel()
+	n, location := newNetwork(t), t.TempDir()
+	hostsPath, agents := n.startAgents("east", "west")
+	n.runCommand("up --hosts %s --nodes 2 --accounts 100 %s", hostsPath, shortSchedule)
+	n.runCommand("backup %s", location)
+	agents[1].stop()
+	omitted := host.NewLocal(host.Options{RootDirectory: agents[1].directory})
+	defer func() { require.NoError(t, omitted.Uninstall(context.Background())) }()
+	n.runCommand("down --delete --force")
+	require.NoError(t, os.WriteFile(hostsPath, []byte(agents[0].address), 0o600))
+	n.runCommand("restore %s --hosts %s --nodes 2", location, hostsPath)
+
+	statuses, err := omitted.GetStatus(n.ctx, host.StatusRequest{})
+	require.NoError(t, err)
+	var violation error
+	if slices.ContainsFunc(statuses, func(status host.NodeStatus) bool { return status.PID != 0 }) {
+		violation = errors.New("restore succeeded while a validator of the earlier chain runs")
+	}
+	knownissue.ExpectFailure(t, "restore-beside-omitted-host", violation)
 }
 
 func TestRecoveryFromBeforeARestoreStopsNoNode(t *testing.T) {
