@@ -100,7 +100,7 @@ func (r *run) discardMissingHeights() {
 		}
 		r.checker.discarded = interval.Merge(r.checker.discarded, []interval.Range{interval.Range(missing)})
 		result := r.tryCommand("discard %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
-		if !result.isSuccess && unservableBlocksPattern.Match(result.stderr) {
+		if !result.isSuccess && (unservableBlocksPattern.Match(result.stderr) || r.isRefusedForAbandonedBranch(result.stderr, interval.Range(missing), head, readableNodes)) {
 			r.counts["discard --force"]++
 			result = r.tryCommand("discard --force %d-%d --timeout %s", missing.First, missing.Last, commandTimeout)
 		}
@@ -110,8 +110,32 @@ func (r *run) discardMissingHeights() {
 	}
 }
 
-// unservableBlocksPattern matches the refusals of `discard` for blocks that a log or a quarantine has and `up` has not restored, or that a replaced disk may have.
-var unservableBlocksPattern = regexp.MustCompile(`the (log|quarantine) of \S+ has heights|no snapshot leads to the logged block|was replaced without being erased`)
+// unservableBlocksPattern matches the refusals of `discard` for blocks that a log has and `up` has not restored, or that a replaced disk may have.
+var unservableBlocksPattern = regexp.MustCompile(`the log of \S+ has heights|no snapshot leads to the logged block|was replaced without being erased`)
+
+// quarantinePattern captures the node for whose quarantine `discard` refuses.
+var quarantinePattern = regexp.MustCompile(`the quarantine of (\S+) has heights`)
+
+// isRefusedForAbandonedBranch reports whether stderr names a quarantine that does have a block within missing,
+// and no quarantine of readableNodes has one that leads to head.
+func (r *run) isRefusedForAbandonedBranch(stderr []byte, missing interval.Range, head *block, readableNodes []string) (isAbandoned bool) {
+	match := quarantinePattern.FindSubmatch(stderr)
+	if match == nil {
+		return false
+	}
+	for stored, copies := range r.readDisks() {
+		for _, held := range copies {
+			if held.location != inQuarantine || stored.height < missing.First || stored.height > missing.Last || !slices.Contains(readableNodes, held.node) {
+				continue
+			} else if r.checker.isAncestor(stored, head) {
+				r.logf("heights %v are called missing, but the quarantine of %s has block %d", missing, held.node, stored.height)
+				return false
+			}
+			isAbandoned = isAbandoned || held.node == string(match[1])
+		}
+	}
+	return isAbandoned
+}
 
 // branchPattern matches a branch that a refusal of `recover` offers for --keep.
 var branchPattern = regexp.MustCompile(`(?m)^  ([0-9a-f]{64})  height [^(\n]*$`)
