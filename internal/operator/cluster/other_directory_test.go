@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestAnnouncementWhoseHostMissedTheWithdrawalEnds(t *testing.T) {
@@ -118,12 +120,18 @@ func TestUpFailsUntilAHostHasStoredTheAddedHost(t *testing.T) {
 		_, err := Up(t.Context(), network, options)
 		require.ErrorContains(t, err, "no host with a node has stored the list of hosts")
 	}
-
 	require.NoError(t, os.RemoveAll(registryPath))
+	checkSpareIsKnown := func() error {
+		require.NoError(t, outdated.AdoptChanges(t.Context()))
+		hosts, err := outdated.ListHosts()
+		if require.NoError(t, err); len(hosts) != 2 {
+			return errors.New("the other directory lacks the spare host, so its revocations miss that host")
+		}
+		return nil
+	}
+	knownissue.ExpectFailure(t, "revocation-misses-unpublished-host", checkSpareIsKnown())
+
 	_, err := Up(t.Context(), network, options)
 	require.NoError(t, err)
-	require.NoError(t, outdated.AdoptChanges(t.Context()))
-	hosts, err := outdated.ListHosts()
-	require.NoError(t, err)
-	require.Len(t, hosts, 2)
+	require.NoError(t, checkSpareIsKnown())
 }
