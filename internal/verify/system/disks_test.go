@@ -60,6 +60,7 @@ type nodeDirectory struct {
 	machine            *computer
 	name, path         string
 	isArchive, hasLeft bool
+	instance           string
 }
 
 func (d nodeDirectory) getDataPath() string { return filepath.Join(d.path, "data") }
@@ -69,7 +70,8 @@ func (d nodeDirectory) getDataPath() string { return filepath.Join(d.path, "data
 func (w *world) listNodeDirectories() []nodeDirectory {
 	directories := w.listAllNodeDirectories()
 	return filterSlice(directories, func(directory nodeDirectory) bool {
-		return !directory.hasLeft && !slices.ContainsFunc(directories, func(other nodeDirectory) bool {
+		_, isSuperseded := w.supersededInstances.Load(directory.instance)
+		return !directory.hasLeft && !isSuperseded && !slices.ContainsFunc(directories, func(other nodeDirectory) bool {
 			return other.name == directory.name && statefile.Exists(filepath.Join(other.path, "drained"))
 		})
 	})
@@ -79,9 +81,12 @@ func (w *world) listAllNodeDirectories() (directories []nodeDirectory) {
 	for _, target := range w.listNodeMachines() {
 		paths, _ := filepath.Glob(filepath.Join(target.directory, "nodes", "n*"))
 		for _, path := range paths {
-			stored, err := statefile.ReadJSON[struct{ Archive, Draining bool }](filepath.Join(path, "record.json"))
+			stored, err := statefile.ReadJSON[struct {
+				Archive, Draining bool
+				Instance          string
+			}](filepath.Join(path, "record.json"))
 			if err == nil {
-				directories = append(directories, nodeDirectory{target, filepath.Base(path), path, stored.Archive, stored.Draining || statefile.Exists(filepath.Join(path, "drained"))})
+				directories = append(directories, nodeDirectory{target, filepath.Base(path), path, stored.Archive, stored.Draining || statefile.Exists(filepath.Join(path, "drained")), stored.Instance})
 			}
 		}
 	}

@@ -186,6 +186,14 @@ func (w *world) returnReplacedHost(random *rand.Rand) {
 	w.restoreHealth()
 	w.changeEpisode(func(e *episodeState) { e.actionCount = 1 })
 	w.sleep(copyLossDelay)
+	// The removal deletes the drained copies, and the spare's unused ones must not then count as nodes.
+	for _, directory := range w.listNodeDirectories() {
+		if directory.machine == spare && directory.instance != "" && slices.ContainsFunc(w.listRunningNodes(), func(running *nodeProcess) bool {
+			return running.config.Name == directory.name && running.Machine == repaired.Machine
+		}) {
+			w.supersededInstances.Store(directory.instance, true)
+		}
+	}
 	w.removeHost(random, repaired)
 }
 

@@ -115,8 +115,10 @@ type world struct {
 	hasRivalBranch atomic.Bool
 	// hasCopiedData is set once a copy has replaced a node's directory. An archive node then marks its stores as shared.
 	hasCopiedData atomic.Bool
-	workers        sync.WaitGroup
-	links          *linkTable
+	// supersededInstances has the instances whose nodes ran from another copy when that copy's host was to be removed.
+	supersededInstances sync.Map
+	workers             sync.WaitGroup
+	links               *linkTable
 	// local has the address 127.0.0.1. It holds a one-machine network, and the restored copies of any.
 	local, clientMachine *computer
 	operators            []*computer
