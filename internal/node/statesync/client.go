@@ -55,6 +55,7 @@ type Client struct {
 	// digests has the digests of accepted blocks, by block ID.
 	digests       collections.GenerationalMap[chain.Hash, chain.Hash]
 	throttle      lookupThrottle
+	bypasses      bypassBudget
 	runLookupTurn TurnRunner
 	holderSearch  holderSearch
 	history       *history.History
@@ -64,6 +65,7 @@ type Client struct {
 	// failures holds the last failure of each peer within failurePenalty, so the address book bounds it.
 	failures         map[chain.ValidatorID]peerFailure
 	lookupAnswerTime answerTime
+	lookupWindows    map[chain.ValidatorID]*lookupWindow
 }
 
 type peerFailure struct {
@@ -78,7 +80,7 @@ func NewClient(network Network, history *history.History, runLookupTurn TurnRunn
 		network: network, history: history, bulk: bulkLimiter{slot: make(chan struct{}, 1)}, verified: newVerifiedUses(),
 		digests:  collections.GenerationalMap[chain.Hash, chain.Hash]{GenerationWeight: digestsPerGeneration},
 		throttle: lookupThrottle{queue: semaphore.NewWeighted(1)}, runLookupTurn: runLookupTurn,
-		hedges:   hedgeLimiter{slot: make(chan struct{}, 1)},
+		hedges: hedgeLimiter{slot: make(chan struct{}, 1)}, lookupWindows: map[chain.ValidatorID]*lookupWindow{},
 		failures: map[chain.ValidatorID]peerFailure{}, holderSearch: holderSearch{slot: make(chan struct{}, 1)},
 	}
 }
@@ -100,11 +102,14 @@ func (c *Client) shufflePeers() []p2p.Peer {
 // drawSample returns up to archiveCount archive nodes, one of this node's site first, and then
 // random other peers.
 func (c *Client) drawSample(archiveCount int) []chain.ValidatorID {
+	return slices.Concat(c.drawSampleParts(archiveCount))
+}
+
+func (c *Client) drawSampleParts(archiveCount int) (archives, others []chain.ValidatorID) {
 	peers, site := c.shufflePeers(), c.network.GetSelf().Site
 	if index := slices.IndexFunc(peers, func(peer p2p.Peer) bool { return peer.Archive && peer.Site == site }); index > 0 && archiveCount > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
-	var archives, others []chain.ValidatorID
 	for _, peer := range peers {
 		if peer.Archive && len(archives) < archiveCount {
 			archives = append(archives, peer.ID)
@@ -112,7 +117,7 @@ func (c *Client) drawSample(archiveCount int) []chain.ValidatorID {
 			others = append(others, peer.ID)
 		}
 	}
-	return append(archives, others...)
+	return archives, others
 }
 
 // listMachinePeers returns up to maxMachinePeers other validators of this node's machine.

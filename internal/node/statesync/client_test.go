@@ -85,6 +85,7 @@ func TestLookupAsksArchiveFirstAndNeverGuesses(t *testing.T) {
 	})
 
 	clear(node.client.verified.slots) // They belong to the virtual clock.
+	clear(node.client.lookupWindows)
 	node.loadState(newTestChain(19, 1), 19)
 	if report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), key); err == nil || report.Use != nil || interval.Contains(report.Searched, 3) {
 		t.Errorf("from peers of another epoch, got %+v (%v), expected an empty report and an error", report, err)

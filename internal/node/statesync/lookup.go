@@ -16,7 +16,7 @@ import (
 
 const (
 	// A look-up waits for one peer for lookupStagger, or for staggerFactor times what an answer has lately taken, before it also
-	// asks the next. Otherwise an overload would multiply its own calls, and the end of each further one costs a stream.
+	// asks the next. Otherwise an overload would multiply its own calls.
 	lookupStagger, maxLookupStagger = 150 * time.Millisecond, time.Second
 	staggerFactor                   = 3
 	// answerTimeHalfLife is the time in which a slow answer loses half of that effect.
@@ -27,17 +27,24 @@ const (
 
 // lookupSample is the peers that look-ups ask, in order.
 type lookupSample struct {
-	peers   []chain.ValidatorID
-	drawnAt time.Time
+	peers []chain.ValidatorID
+	// archives is a prefix of peers.
+	archives []chain.ValidatorID
+	drawnAt  time.Time
 }
 
 func (c *Client) getLookupPeers() []chain.ValidatorID {
+	return c.sortIDsFailedLast(c.getLookupSample().peers)
+}
+
+func (c *Client) getLookupSample() *lookupSample {
 	sample := c.lookupSample.Load()
 	if sample == nil || len(sample.peers) == 0 || time.Since(sample.drawnAt) > lookupSampleLifetime {
-		sample = &lookupSample{c.drawSample(allArchives), time.Now()}
+		archives, others := c.drawSampleParts(allArchives)
+		sample = &lookupSample{slices.Concat(archives, others), archives, time.Now()}
 		c.lookupSample.Store(sample)
 	}
-	return c.sortIDsFailedLast(sample.peers)
+	return sample
 }
 
 // answerTime is the longest recent time in which a peer supplied a use.
@@ -101,7 +108,21 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 		return report, nil
 	}
 	var unverifiedErr, busyErr error
-	peers, staggerTime := c.getLookupPeers(), c.getLookupStagger()
+	sample := c.getLookupSample()
+	peers, staggerTime := c.sortIDsFailedLast(sample.peers), c.getLookupStagger()
+	isArchive := func(peer chain.ValidatorID) bool { return slices.Contains(sample.archives, peer) }
+	// An archive is pending until it has answered or failed, so a busy one remains so.
+	pendingArchiveCount, isBypassing := len(sample.archives), false
+	findNextIndex := func() int {
+		if len(peers) == 0 {
+			return -1
+		} else if pendingArchiveCount == 0 || isArchive(peers[0]) {
+			return 0
+		} else if isBypassing = isBypassing || c.bypasses.tryTakeBypass(); isBypassing {
+			return 0
+		}
+		return slices.IndexFunc(peers, isArchive)
+	}
 	results := make(chan result, len(peers))
 	openCalls := 0
 	ctx, cancel := context.WithCancel(ctx)
@@ -121,15 +142,23 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 		results <- result{peer, report, err}
 	}
 
-	for len(peers)+openCalls > 0 {
+	for {
+		if index := findNextIndex(); index >= 0 {
+			go askPeer(peers[index])
+			peers, openCalls = slices.Delete(peers, index, index+1), openCalls+1
+		} else if openCalls == 0 {
+			break
+		}
 		var stagger <-chan time.Time
 		if len(peers) > 0 {
-			go askPeer(peers[0])
-			peers, openCalls, stagger = peers[1:], openCalls+1, time.After(staggerTime)
+			stagger = time.After(staggerTime)
 		}
 		select {
 		case <-stagger:
 		case reply := <-results:
+			if isArchive(reply.peer) && !errors.Is(reply.err, p2p.ErrBusy) {
+				pendingArchiveCount--
+			}
 			switch openCalls--; {
 			case errors.Is(reply.err, p2p.ErrBusy):
 				busyErr = reply.err
@@ -137,6 +166,9 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 				unverifiedErr = reply.err
 			case reply.err != nil:
 			case reply.report.Use != nil:
+				if !isArchive(reply.peer) {
+					c.bypasses.recordUse()
+				}
 				return reply.report, nil
 			default:
 				merged.Searched = interval.Merge(merged.Searched, reply.report.Searched)

@@ -154,10 +154,10 @@ func formatNonceKey(key chain.NonceKey) string { return fmt.Sprintf("%d/%d", key
 // key, and its Use is in a proven ancestor of this node's head.
 func (c *Client) fetchNonceReport(ctx context.Context, peer chain.ValidatorID, key chain.NonceKey) (NonceReport, error) {
 	// A missing "use" is a reply in another encoding, and only a null one says that the index lacks key.
-	reply, err := callJSON[struct {
+	reply, err := callWithinWindow[struct {
 		NonceReport
 		EncodedUse json.RawMessage `json:"use"`
-	}](ctx, c, peer, methodNonce, nonceRequest{key, c.getOwnHead(), true})
+	}](ctx, c, peer, nonceRequest{key, c.getOwnHead(), true})
 	if err != nil {
 		return NonceReport{}, err
 	}

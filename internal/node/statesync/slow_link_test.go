@@ -43,6 +43,7 @@ func runOnFakeClock(t *testing.T, test func(*testing.T, *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		network.t = t
 		test(t, network)
+		time.Sleep(queryTimeout) // A call may outlast its look-up.
 	})
 }
 
