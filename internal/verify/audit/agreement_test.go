@@ -2,8 +2,8 @@ package audit
 
 import (
 	"math"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
