@@ -66,6 +66,43 @@ Seeds 601 to 700, and every fifth from 40001 on, use the default verification.
 | 3882730a | 141–525 | 385 |  | 0.92 s |
 | 025cee0e | 45001–45600 | 600 | 45405 | 0.81 s |
 
+## During the speed work
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 50101, 50244 | [The remedies kept no stored branch](bugs/bug-system-test-keeps-no-stored-branch.md) | Corrected |
+| 50566 | [A repair needed `up`](bugs/bug-system-test-repair-needs-up.md) | Corrected |
+| 50859 | [An unused copy counted as a node](bugs/bug-system-test-counts-superseded-copy.md) | Corrected |
+| 51191 | A resent transfer got 503, because the only archive node refused the download of its block as busy. Two reruns passed | Open |
+
+| Commit | Seeds | Runs | Failed | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| f609c2bb | 1–100 | 100 |  | 0.67 s |
+| f609c2bb | 50001–50100 | 100 |  | 0.74 s |
+| d0ebce4d | 101–200 | 100 |  | 0.49 s |
+| d0ebce4d | 50101–50200, default verification | 100 | 50101 | 0.68 s |
+| d0ebce4d | 201–300 | 100 |  | 0.61 s |
+| b88d20bc | 50201–50300 | 100 | 50244 | 0.66 s |
+| b88d20bc | 301–400 | 100 |  | 0.56 s |
+| a8f397fe | 50301–50400 | 100 |  | 0.66 s |
+| 077a0f0a | 401–500 | 100 |  | 0.52 s |
+| 077a0f0a | 50401–50500, default verification | 100 |  | 0.55 s |
+| f70eea5e | 501–600 | 100 |  | 0.82 s |
+| 8cb49f22 | 50501–50600 | 100 | 50566 | 0.74 s |
+| 0136a4d8 | 601–700 | 100 |  | 0.57 s |
+| 0136a4d8 | 50601–50700 | 100 |  | 0.69 s |
+| 0136a4d8 | 1–100 | 100 |  | 0.77 s |
+| 0136a4d8 | 50701–50800, default verification | 100 |  | 0.68 s |
+| b15701af | 101–200 | 100 |  | 0.57 s |
+| bfb90014 | 50801–50900 | 100 | 50859 | 0.81 s |
+| 8bf7f96d | 201–300 | 100 |  | 0.63 s |
+| f1964ea3 | 50901–51000 | 100 |  | 0.78 s |
+| 6c8a36f5 | 301–400 | 100 |  | 0.66 s |
+| 6c8a36f5 | 51001–51100, default verification | 100 |  | 0.86 s |
+| 6c8a36f5 | 401–500 | 100 |  | 0.68 s |
+| 2f858db1 | 51101–51200 | 100 | 51191 | 0.74 s |
+| 2f858db1 | 501–600 | 100 |  | 0.85 s |
+
 ## Before the fixes, and while testing them
 
 A first batch of seeds 401 to 600 at 99ba087f printed no failure, but its count and its slowest transfer were lost.
