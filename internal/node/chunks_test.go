@@ -31,7 +31,11 @@ func TestChunksReachTheValidatorsOfOneMachineThroughItsGateway(t *testing.T) {
 		var chunkedCount, localCount int
 		for _, node := range network.nodes {
 			node.waitForHeight(height)
-			arrivals := node.node.listBlockTraces(height, height)[0].Arrivals
+			traces := node.node.listBlockTraces(height, height)
+			if len(traces) == 0 { // The node has imported the block after a pause.
+				return false
+			}
+			arrivals := traces[0].Arrivals
 			if len(arrivals) > 1 {
 				chunkedCount++
 			}
