@@ -22,3 +22,8 @@ Most are by reading, and none has a test.
 - A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.
 - Seen once: `drain` failed with ENOSPC on `record.json`, on a simulated full disk with a block size of 0.
 - The drain of an archive at 30,000/s, and answers just above the signature budget, were late in release 4. The simulator shows neither.
+- `api_invalid_transfers` also counts valid transfers that a node refuses after a pause, and by reading such refusals slow their connection like invalid ones.
+- Hundreds of nodes that look up pruned transfers at one archive can exceed its 1,024 streams. An archive's download from a store for a look-up is outside the budget.
+- After a block that left a backlog, a failed proposer is detected only after 950 ms. With a slow backup, one simulated run of an unreleased variant took 6.7 s.
+- On a saturated machine, `status` can name a slow disk as a slow CPU.
+- By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
