@@ -27,3 +27,4 @@ Most are by reading, and none has a test.
 - After a block that left a backlog, a failed proposer is detected only after 950 ms. With a slow backup, one simulated run of an unreleased variant took 6.7 s.
 - On a saturated machine, `status` can name a slow disk as a slow CPU.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
+- `askHoldersForUse` asks holders one at a time and keeps only the last error, so a silent holder after a busy one may fail a look-up that a retry would answer. Found by reading.

@@ -98,11 +98,13 @@ func (c *Client) findCachedReport(key chain.NonceKey) (report NonceReport, isCac
 }
 
 // askPeersForUse is one attempt of FindNonceUse. It returns p2p.ErrBusy if a peer that was over its budget may have the use.
+// The attempt lasts until its slowest call ends, so it retries busy peers meanwhile: a silent peer must not delay them.
 func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
 	type result struct {
-		peer   chain.ValidatorID
-		report NonceReport
-		err    error
+		peer      chain.ValidatorID
+		report    NonceReport
+		err       error
+		startedAt time.Time
 	}
 	if report, isCached := c.findCachedReport(key); isCached { // Another look-up may have fetched it during the wait.
 		return report, nil
@@ -139,7 +141,15 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 		} else if err == nil && report.Use != nil {
 			c.recordUse(peer, time.Since(startedAt))
 		}
-		results <- result{peer, report, err}
+		results <- result{peer, report, err, startedAt}
+	}
+	var refusals []result
+	retryPeer := func(refusal result) {
+		if c.throttle.recordBusyPeer(refusal.startedAt); c.throttle.waitForTurn(ctx) != nil {
+			results <- refusal
+		} else {
+			askPeer(refusal.peer)
+		}
 	}
 
 	for {
@@ -150,18 +160,22 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 			break
 		}
 		var stagger <-chan time.Time
-		if len(peers) > 0 {
+		if len(peers) > 0 || len(refusals) > 0 {
 			stagger = time.After(staggerTime)
 		}
 		select {
 		case <-stagger:
+			if len(refusals) > 0 {
+				go retryPeer(refusals[0])
+				refusals, openCalls = refusals[1:], openCalls+1
+			}
 		case reply := <-results:
 			if isArchive(reply.peer) && !errors.Is(reply.err, p2p.ErrBusy) {
 				pendingArchiveCount--
 			}
 			switch openCalls--; {
 			case errors.Is(reply.err, p2p.ErrBusy):
-				busyErr = reply.err
+				busyErr, refusals = reply.err, append(refusals, reply)
 			case errors.Is(reply.err, errUnverifiedReport):
 				unverifiedErr = reply.err
 			case reply.err != nil:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/interval"
 )
 
@@ -78,4 +80,36 @@ func TestLookupDoesNotWaitForADownloadInSlowMode(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
 	})
+}
+
+func TestLookupRetriesABusyArchiveWhileAnotherPeerIsSilent(t *testing.T) {
+	const refusalCount = 2
+	for _, busyMethod := range []string{methodNonce, methodBlocks} {
+		t.Run(busyMethod, func(t *testing.T) {
+			runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+				c := newTestChain(19, 0)
+				node, silent := network.addPeer(c, 15, 19), network.addPeer(c, 15, 19)
+				network.addArchive(c, interval.Range{First: 1, Last: 19})
+				var busyMethodCalls, silentCalls atomic.Int32
+				node.client.network = slowLink{node, func(ctx context.Context, peer chain.ValidatorID, method string) error {
+					if peer == silent.ID {
+						silentCalls.Add(1)
+						<-ctx.Done()
+						return ctx.Err()
+					} else if method == busyMethod && busyMethodCalls.Add(1) <= refusalCount {
+						return &p2p.RemoteError{Message: errTooManyDownloads.Error(), IsBusy: true}
+					}
+					return nil
+				}}
+				defer time.Sleep(2 * queryTimeout) // The call to the silent peer outlasts the look-up.
+				startedAt := time.Now()
+				report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(interval.All.Last), chain.NonceKey{Nonce: 3})
+				require.NoError(t, err)
+				require.NotNil(t, report.Use)
+				require.Less(t, time.Since(startedAt), (refusalCount+1)*lookupStagger)
+				require.EqualValues(t, refusalCount+1, busyMethodCalls.Load())
+				require.EqualValues(t, 1, silentCalls.Load())
+			})
+		})
+	}
 }
