@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,13 +15,17 @@ import (
 func TestSlowDisksKeepTheMedianLatency(t *testing.T) {
 	const nodeCount, syncDelay, window, maxFactor = 504, 500 * time.Millisecond, 700 * time.Millisecond, 1.5
 	// Peers avoid a fifth. A third is too many for that, so there only the count of locks keeps the latency.
-	for name, slowCount := range map[string]int{"a fifth": nodeCount / stoppedDivisor, "a third": nodeCount / 3} {
-		t.Run(name, func(t *testing.T) {
+	const fifth, third = nodeCount / stoppedDivisor, nodeCount / 3
+	for _, test := range []struct {
+		slowCount int
+		seed      uint64
+	}{{fifth, 1}, {fifth, 2}, {fifth, 3}, {third, 1}} {
+		t.Run(fmt.Sprintf("slow=%d/seed=%d", test.slowCount, test.seed), func(t *testing.T) {
 			t.Parallel()
-			c := newZipfCluster(t, 1, chain.VerifyAll, nodeCount, 4, 0.5)
+			c := newZipfCluster(t, test.seed, chain.VerifyAll, nodeCount, 4, 0.5)
 			c.startLoad(200, window+300*time.Millisecond)
 			faultAt, proposer := c.now, c.findProposer()
-			for _, n := range c.drawNodes(slowCount, func(n *node) bool { return n != proposer }) {
+			for _, n := range c.drawNodes(test.slowCount, func(n *node) bool { return n != proposer }) {
 				n.degradation.syncDelay = syncDelay
 			}
 			c.runFor(2 * window)
