@@ -125,3 +125,13 @@ func TestP3NearCapacityWithForgeriesOnLenientValidators(t *testing.T) {
 		})
 	})
 }
+
+// The block interval of this seed is still 140 ms when the family measures the p99, 2 s after the backlog has drained.
+func TestLatencyReturnsWithinTheSettlingTimeAfterABacklog(t *testing.T) {
+	t.Parallel()
+	violation := RunSeed(36, SeedOptions{Family: "overload", MinNodes: 3, MaxNodes: 30})
+	if violation != nil {
+		require.ErrorContains(t, violation, "ms after the overload and was")
+	}
+	knownissue.ExpectFailure(t, "block-interval-falls-slowly", violation)
+}
