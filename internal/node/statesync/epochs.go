@@ -62,7 +62,8 @@ func (s *Syncer) checkPeersEpoch(ctx context.Context, peers survey, head Head) e
 		epoch = max(epoch, s.client.fetchEpochs(ctx, peers.asked).Epoch)
 	}
 	if peers.epoch < epoch {
-		return fmt.Errorf("a recovery began epoch %d, and no sampled peer offers its chain: start the nodes that hold it or, if there are none, run 'snownet recover --force'", epoch)
+		return fmt.Errorf("a recovery began epoch %d, and no sampled peer offers its chain: start the nodes that hold it or, if there are none, run 'snownet recover --force', "+
+			"or 'snownet restore' if all disks are lost", epoch)
 	}
 	return nil
 }

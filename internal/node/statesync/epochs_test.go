@@ -72,6 +72,7 @@ func TestEmptyNodeImportsNothingFromAnEndedEpoch(t *testing.T) {
 	empty := network.addPeer(old, 1, 0)
 	_, err := empty.syncer.Sync(t.Context(), empty)
 	require.ErrorContains(t, err, "a recovery began epoch 1")
+	require.ErrorContains(t, err, "'snownet restore' if all disks are lost")
 	require.Zero(t, empty.head.Height)
 }
 

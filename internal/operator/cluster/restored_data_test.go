@@ -38,6 +38,23 @@ func TestRecoverReadsARestoredDataDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "0 disks could not be read")
 }
 
+func TestRecoverAdvisesRestoreAfterTheLossOfAllDisks(t *testing.T) {
+	t.Parallel()
+	network, err := apply.NewExecutor(filepath.Join(t.TempDir(), "network"))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_, err := cluster.Down(context.Background(), network, cluster.DownOptions{Delete: true, Force: true})
+		require.NoError(t, err)
+	})
+	require.NoError(t, cluster.Create(t.Context(), network, cluster.UpOptions{NodeCount: 2, AccountCount: 10}))
+	require.NoError(t, errors.Join(hosttest.RemoveNodeFiles(network.GetDirectory(), "n0"), hosttest.RemoveNodeFiles(network.GetDirectory(), "n1")))
+	for _, isForced := range []bool{false, true} {
+		_, err = recovery.Recover(t.Context(), network, recovery.Options{Force: isForced})
+		require.ErrorIs(t, err, recovery.ErrNoSurvivors)
+		require.ErrorContains(t, err, "'snownet restore'")
+	}
+}
+
 // This test replaces a shared task, so it is not parallel.
 func TestRecoverStopsIfAHostCannotListItsRestoredData(t *testing.T) {
 	original, injected := host.ListUnrecordedTask, errors.New("injected failure")

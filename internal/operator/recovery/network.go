@@ -197,10 +197,14 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 			planErr = r.buildPlan(ctx)
 		}
 	}
+	var advice string
+	if errors.Is(planErr, ErrNoSurvivors) {
+		advice = ". If all disks are lost, run 'snownet restore' with a backup"
+	}
 	if errors.Is(planErr, ErrNoSurvivors) && len(r.report.Unreadable) == 0 && !r.options.Force {
-		return fmt.Errorf("%w, and the nodes stay stopped. Restore a disk or, if none ever held a block, pass --force to start from the genesis", planErr)
+		return fmt.Errorf("%w, and the nodes stay stopped. Restore a disk or, if none ever held a block, pass --force to start from the genesis%s", planErr, advice)
 	} else if planErr != nil {
-		return fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped", planErr, len(r.report.Unreadable))
+		return fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped%s", planErr, len(r.report.Unreadable), advice)
 	}
 	return nil
 }
