@@ -28,3 +28,4 @@ Most are by reading, and none has a test.
 - On a saturated machine, `status` can name a slow disk as a slow CPU.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
 - `askHoldersForUse` asks holders one at a time and keeps only the last error, so a silent holder after a busy one may fail a look-up that a retry would answer. Found by reading.
+- System seed 51411: an agent that is down between the stop and the start of a `churn` restart leaves the node stopped. `churn` counts the action as abandoned and exits with 0, and the test expects the node to run without `up`.
