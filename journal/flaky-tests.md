@@ -51,3 +51,10 @@ for copy in 1 2 3 4; do taskset -c 0,1 /tmp/replay.test -test.parallel 32 -test.
 
 A few tests judge real time and excuse no delay: the rehearsals under the tag `mutation`, and `OneVerdict…`. Each runs alone in its package.
 They can fail on a machine that suspends their processes, `OneVerdict…` after 300 ms.
+
+## A stopped agent's port, and a missing trace
+
+`TestOlderAgentCountsAsUnreachable` failed once, because the port of an agent that had just stopped was still in use. With `SO_REUSEADDR` only a listener causes that. The likely one is the copy that a forked node holds until its exec has finished, which I did not prove.
+The reservation of the port now waits for it.
+
+`TestChunksReachTheValidatorsOfOneMachineThroughItsGateway` panicked once at a load average above 100. A node that had not run for 3 s imported a block, and so had no trace of it. Such a block now counts as not relayed.

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,14 +96,22 @@ func (a *testAgent) serve(t testing.TB) {
 
 // reservePort binds address without listening. So connections are refused, and no other socket gets the port.
 func reservePort(t testing.TB, address netip.AddrPort) (release func()) {
+	const bindTimeout, bindInterval = 10 * time.Second, time.Millisecond
 	syscall.ForkLock.RLock() // A node must not inherit the socket.
-	defer syscall.ForkLock.RUnlock()
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	require.NoError(t, err)
 	syscall.CloseOnExec(socket)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
 	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-	if err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
-		t.Logf("reserve %s: %v", address, err) // It matters only if the agent serves again, which then reports it.
+	// A node that another test is starting holds a copy of the closed listener until its exec has finished.
+	for deadline := time.Now().Add(bindTimeout); ; time.Sleep(bindInterval) {
+		err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+		if err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Logf("reserve %s: %v", address, err) // It matters only if the agent serves again, which then reports it.
+			break
+		}
 	}
 	return sync.OnceFunc(func() { require.NoError(t, syscall.Close(socket)) })
 }
