@@ -29,3 +29,6 @@ Most are by reading, and none has a test.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
 - `askHoldersForUse` asks holders one at a time and keeps only the last error, so a silent holder after a busy one may fail a look-up that a retry would answer. Found by reading.
 - System seed 51411: an agent that is down between the stop and the start of a `churn` restart leaves the node stopped. `churn` counts the action as abandoned and exits with 0, and the test expects the node to run without `up`.
+- Reproduced, without a test: beside a paused only archive and 10 look-ups a second that only it can answer, about 3% of those that live peers can answer take 2.01 s. By reading, the former use up `bypassBudget`.
+- Two exemptions of the system test are wider than their causes: any node's restored image sets `hasCopiedData`, and an unused copy stays exempt after a failed `host remove`.
+- By reading, `add` and `restore` can refuse a network that fitted before they counted opened accounts.

@@ -50,7 +50,7 @@ Each row is one run of 600 validators on a new set of machines, so only its rati
 | All, Zen 5 | Between 40,000 and 50,000/s | 75,000 and 150,000/s | 40,200 and 40,300/s | 0 and 0 | 36,000 and 51,000 | 106,000 and 101,000 |
 
 **The last row misses 90% of 50,000/s.** From 16 s on it answered about 47,000/s and 50,000/s. Before that, blocks had as few as 7 transfers and the generators were idle: one call of over 500 ms made `replay` move a generator's rows to the others,
-whose calls then took as long. It signed and sent 487,000 and 601,000 rows again, which also scattered the busiest account's nonces. That timeout now grows by 40 µs for each row. **This last change was not measured,** and I have no profile of the first slow call.
+whose calls then took as long. It signed and sent 487,000 and 601,000 rows again, which also scattered the busiest account's nonces. That timeout now grows by 40 µs for each row. [Later runs](small-network-runs.md#eleventh-round) with that change had no higher goodput, and I have no profile of the first slow call.
 The peak memory was 290 and 346 MiB, against 252 MiB at 50,000/s. The stragglers that reach it are not profiled either.
 
 `scripts/measure_overload.py --nodes 24 --no-ifma --accounts 200000 --rates 24000 --seconds 6` on four shared cores, alternately with `e61d8206`, answered 33,900, 33,000 and 36,100/s until the backlog had gone, against 32,900, 32,500 and 31,200/s.

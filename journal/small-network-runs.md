@@ -204,6 +204,32 @@ At 50,000/s in the eighth round, the 90th percentile of a hop within a site was 
 
 **A slow core** is a real-time process that spins for 8 ms of every 12.
 
+## Eleventh round
+
+**Question.** Does the final code keep P3 three times out of three at four fifths of its capacity, and its goodput through a whole minute of overload on a pruned history? What does an upgrade from release 4 cost under load?
+
+New Zen 5 machines with IFMA ran release 4, and then `e61d5133`. Each figure is one run, in this order. No replay saw a wrong answer.
+Six runs were audited, and passed P1 and P2: the upgrade, 50,000/s, the third pause, the restart, 150,000/s and the last one. Only the run at 50,000/s passed P3. The round used 69 core-hours.
+
+| Run | Result |
+| --- | --- |
+| Release 4: 5,000/s; 50,000/s | 161/239/342; 749/**1,313**/**2,448** |
+| Its upgrade at 30,000/s, by its own agents and command, which took 85 s | 811/**7,971**/**14,172**, with three demotions |
+| 5,000/s; 40,000/s; 50,000/s | 170/273/558; 436/**1,184**/1,902; 396/652/1,133 |
+| 40,000/s, the proposer's machine paused with a fifth | 431/**1,791**/**2,654**, 441/**1,646**/**2,198**, 499/**1,949**/**3,117** |
+| 40,000/s, the proposer's machine loses power | 341/**1,320**/1,772 |
+| 40,000/s, a fifth at 60 IOPS | 322/793/1,543. `status` named all 116 of them, and 16 others |
+| 40,000/s, the first 77 s of a rolling restart of 103 s | 456/**1,630**/**3,608**, with a demotion |
+| 75,000/s for 60 s | **Carries 40,900/s,** with a demotion and 337 MiB. About 15 s later, 5,000/s took 154/246/394 |
+| 150,000/s for 60 s | **Carries 27,200/s, with 27 demotions** and 337 MiB. About 30 s later, 5,000/s took 167/291/389 |
+| 5,000/s, all machines lose power | 80% served again 4.6 s after the first start. New transfers took up to **3,148** ms in the next second, and under 2 s afterwards |
+
+**A long overload has a second phase,** which the runs of 12 to 25 s never reached. The last one answered about 41,000/s for 110 s, and then mostly 10,000 to 25,000/s. In that phase the look-ups became fewer, while the pooled transfers rose from 90,000
+to 350,000, the resends grew tenfold, and blocks held a third as many transfers. The ten busiest accounts kept their share of the answers.
+I have not traced it. Transfers that wait at a limit on gaps would fit, and would also explain the demotions as omissions. The same pattern on the full network makes my guess about its look-ups doubtful.
+
+**The upgrade** is not traced. By reading, validators in the mode `shared` give no verdicts, so those of release 4 verify most signatures themselves, four times on each machine.
+
 ## The figures in detail, at `f21ef4da`
 
 ### Many machines

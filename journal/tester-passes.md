@@ -20,3 +20,4 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 5 | [Shared signature checks](shared-checks.md), against each of their rules | [A rollback failed](bugs/bug-rollback-after-verify-shared.md), [`add` split the groups](bugs/bug-add-splits-signature-groups.md), and six of ten planted errors survived the tests | 10 of 24 validators accepted forgeries under faults, and none entered the chain |
 | 5 | The signed registry, `down`, `restore` and replays | Four, of which the worst gave two chains after a host of release 4 had rebooted | Revocations on a full host, 14 ordered replays under fees, and 15 replays of release 4's kept nonces |
 | 5 | The data path after the work on speed, with a record of clients' requests | [A burst of look-ups collapsed](bugs/bug-lookup-burst-collapses.md) | 7.46 million answers and 803,000 entries of statements on up to 24 validators, under overload, faults and an upgrade from release 4 |
+| 6 | Account changes in files, the last fixes of `down` and of look-ups, and merged groups | Beside a paused archive, 7 of 200 look-ups that live peers could answer took 2.01 s | 87,000 account changes across an upgrade, kills, a restore and full disks |

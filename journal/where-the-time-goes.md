@@ -73,7 +73,7 @@ New machines, Zen 5 with IFMA, ran `fd277fc4` with its default `--verify shared`
 So the capacity is about 40,000/s, a quarter of the limit, and **the goal of 50,000/s is missed.** The last validators are again those of the busiest machines, which have a third more user time for the same blocks, and the most stolen time.
 
 **Three times the capacity fails.** 120,000/s for 60 s, on a history that was being pruned, were answered at **23,700/s, with 15 demotions,** 63 million refusals and at most 339 MiB. The backlog took 300 s.
-The audit passed P1 and P2, and a run at 5,000/s half a minute later took 171/358/472. That build lacked [the bound on look-ups](bugs/bug-lookup-burst-collapses.md), and the validators opened 637,000 streams. I took no trace or profile of it, so that cause is a guess.
+The audit passed P1 and P2, and a run at 5,000/s half a minute later took 171/358/472. That build lacked [the bound on look-ups](bugs/bug-lookup-burst-collapses.md), and the validators opened 637,000 streams. I took no trace or profile of it, and the small network [falls in the same way](small-network-runs.md#eleventh-round) with that bound.
 
 The round used 206 core-hours.
 
