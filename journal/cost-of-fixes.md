@@ -51,3 +51,15 @@ the commands, or any single fix.
 | The validators' CPU seconds | 143, 89, 83 | 94, 86, 82 |
 
 So below the signature budget no cost shows.
+
+## After the work on speed
+
+`fda7aa73` and `de63fa25` ran alternately on 32 idle cores without IFMA, by `scripts/measure-load.sh BINARY 60 5000 10`. All six audits passed.
+
+| | Release 4 | With shared signature checks and the other changes |
+| --- | --- | --- |
+| p50/p99/slowest, in ms | 104/153/167, 105/169/188, 102/149/169 | 102/149/165, 106/160/178, 102/159/184 |
+| A validator's share of a core | 9.7%, 9.2%, 8.8% | 6.8%, 6.2%, 6.0% |
+| Its peak memory, in MiB | 237, 238, 238 | 243, 242, 242 |
+
+So the latency is the same, for a third less CPU time.
