@@ -134,3 +134,11 @@ A first batch of seeds 401 to 600 at 99ba087f printed no failure, but its count 
 | uncommitted | 99 | 12 |  | 0.15 s |
 | uncommitted | 353 | 6 |  | 0.49 s |
 | uncommitted | 43846 and `remove-host` | 41 | 21 | 0.52 s |
+
+Three runs of CI during the work on speed each had seeds 1 to 700:
+
+| Commit | Failures | Slowest transfer |
+| --- | --- | --- |
+| d4be50dd | | 1.06 s |
+| e61d5133 | 616, a look-up at a busy archive beside a silent peer, like 51191 | 0.85 s |
+| 17673fac, with the fix of that and 12 further seeds | | 0.85 s |
