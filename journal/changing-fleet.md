@@ -146,7 +146,7 @@ stays until `down --delete`. If blocks are missing later, `up` and `recover` res
 `churn [--rate R] [--max-down F] [--duration D]` begins a random join, drain, restart or crash `R`
 times a second. At most `F` of the nodes (default 10%, at least one) are out of service at once, for
 any reason; a turn without room is skipped and counted. It deletes the nodes that it drains, and replaces
-one archive node at a time. An action whose host dies counts as abandoned, not as failed.
+one archive node at a time. An action whose host dies counts as abandoned, not as failed, but its node must [vote or have left](bugs/bug-churn-leaves-node-stopped.md) by the end.
 
 ### Hosts
 

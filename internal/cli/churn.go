@@ -18,7 +18,7 @@ func newChurnCommand(app *application) *cobra.Command {
 		Short: "Join, drain, restart and crash nodes continuously",
 		Long: `Begins random actions at a fixed rate, keeps the network near its present size, and deletes the
 data of the nodes that it drains. At the end, or on an interrupt, it finishes the actions in
-progress. The exit status is 1 if an action failed.`,
+progress. The exit status is 1 if an action failed, or if the loss of a host has left one unfinished.`,
 		Example: `  snownet churn --duration 30m
   snownet churn --rate 0.2 --max-down 0.05`,
 		Args: cobra.NoArgs,

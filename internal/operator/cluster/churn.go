@@ -94,11 +94,13 @@ type churner struct {
 	// joinCount includes the finishedJoinCount joins that the last observation may not show.
 	joinCount, finishedJoinCount int
 	report                       ChurnReport
+	// abandonedNames are the nodes of the abandoned actions.
+	abandonedNames []string
 }
 
 // Churn joins, drains, restarts and crashes nodes at random, keeping the network near its present
 // size, and deletes the files of the nodes that it drains. When ctx or the duration ends, it
-// finishes the actions in progress. It fails if one of them failed.
+// finishes the actions in progress. It fails if an action failed, or an abandoned one has left its node out of service.
 func Churn(ctx context.Context, network *apply.Executor, options ChurnOptions) (*ChurnReport, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
@@ -144,6 +146,9 @@ func Churn(ctx context.Context, network *apply.Executor, options ChurnOptions) (
 	network.ReportProgress("finishing the actions in progress")
 	workers.Wait()
 	churn.report.ActionsPerSecond = actionsPerSecond
+	if err == nil {
+		err = churn.checkAbandonedNodes(context.WithoutCancel(ctx))
+	}
 	if failures := churn.report.Failures; len(failures) > 0 {
 		err = errors.Join(err, fmt.Errorf("%d actions failed, the first with: %s", len(failures), failures[0]))
 	}
@@ -242,7 +247,7 @@ func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) 
 	case plan.IsPolicyRefusal(err) && turn.action != plan.ChurnDrain:
 		c.report.Skipped++ // Another command has taken the room since the turn began.
 	case isAbandoned:
-		c.report.Abandoned++
+		c.report.Abandoned, c.abandonedNames = c.report.Abandoned+1, collections.AppendAllUnique(c.abandonedNames, names)
 		reportProgress("%s was abandoned: %v", description, err)
 	case err != nil:
 		c.report.Failures = append(c.report.Failures, fmt.Sprintf("%s: %v", description, err))
@@ -261,6 +266,21 @@ func (c *churner) hasLostHost(ctx context.Context, names []string) bool {
 	}
 	statuses, _ := c.network.CollectStatuses(ctx, names, observe.ProcessLimits)
 	return slices.ContainsFunc(statuses, func(status inventory.NodeStatus) bool { return status.HostUnreachable })
+}
+
+// checkAbandonedNodes fails unless each of abandonedNames votes or has left the network. An agent starts no
+// node that an action has stopped, and a host that does not answer may have stopped its node.
+func (c *churner) checkAbandonedNodes(ctx context.Context) error {
+	if len(c.abandonedNames) == 0 {
+		return nil
+	}
+	statuses, err := c.network.CollectStatuses(ctx, c.abandonedNames, observe.DecisionLimits)
+	unfinished := collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.State != inventory.Drained && !status.IsVoter() })
+	if err != nil || len(unfinished) == 0 {
+		return err
+	}
+	return fmt.Errorf("the abandoned actions on %s are unfinished: run 'snownet up', 'add' or 'drain' once the hosts answer, or 'snownet host remove'%s",
+		inventory.FormatNames(inventory.ListNames(unfinished)), inventory.DescribeOutliers(unfinished))
 }
 
 func (c *churner) applyAction(ctx context.Context, action plan.ChurnAction, names []string) ([]string, error) {

@@ -369,13 +369,9 @@ func (w *world) noteWipe(directories ...nodeDirectory) (finish func()) {
 func (w *world) runChurn(random *rand.Rand) {
 	w.changeEpisode(func(e *episodeState) { e.hasDeletingCommand = true })
 	planned := operation{arguments: []string{"churn", "--duration", drawFaultDuration(random).String(), "--rate", "0.7", "--max-down", "0.2", "--seed", fmt.Sprint(random.Uint32())}}
-	var report struct{ Abandoned int }
-	planned.handleExit = func(finished *command) { finished.decodeOutput(&report) }
-	// The command abandons a join whose agent crashes, and still succeeds.
-	if planned.operator = drawElement(random, w.operators...); w.operate(random, planned) && (report.Abandoned == 0 || !w.getEpisode().hasCrashedAgent) {
+	if planned.operator = drawElement(random, w.operators...); w.operate(random, planned) {
 		return
 	}
-	w.requireOperator()
 	// Only an 'add' with the same options takes over a node that the churn has created but not started.
 	w.changeEpisode(func(e *episodeState) {
 		e.unfinishedCommands = append(e.unfinishedCommands, func() {

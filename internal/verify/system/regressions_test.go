@@ -3,6 +3,7 @@ package system
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,5 +107,37 @@ func TestDownCancelsARecoveryThatIsStoppingTheNodes(t *testing.T) {
 			w.requireSuccess(w.checkProcesses("no node", func(*nodeProcess) bool { return false }))
 			w.requireCommand(w.operators[0], "up", "--timeout=30s")
 		}
+	}))
+}
+
+// With crashingChurnSeed, the first action of a churn on the layout of agentSeed is a crash.
+const crashingChurnSeed = "1"
+
+// The agent is down between the kill and the start.
+func TestChurnFailsIfAnAbandonedActionLeavesItsNodeStopped(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorld(t, agentSeed, func(w *world) {
+		defer w.exemptFromLatency()()
+		w.changeEpisode(func(e *episodeState) { e.hasDeletingCommand, e.actionCount = true, 2 })
+		running := w.listRunningNodes()
+		churn := w.startCommand(w.operators[0], "churn", "--rate=0.01", "--duration=20s", "--seed="+crashingChurnSeed)
+		var stopped []*nodeProcess
+		if !w.waitUntil(settleTimeout, func() bool {
+			stopped = filterSlice(running, func(target *nodeProcess) bool { return isClosed(target.Exited()) })
+			return len(stopped) > 0
+		}) {
+			w.fail("the test's own setup", "%s has stopped no node", churn)
+			return
+		}
+		w.sleep(time.Second) // The agent answers the request for the kill.
+		host := filterSlice(w.listHosts(false), func(host *computer) bool { return host.Machine == stopped[0].Machine })[0]
+		host.heldOffCount.Add(1)
+		findAgent(host).Signal(killSignal)
+		w.sleep(5 * time.Second)
+		host.heldOffCount.Add(-1)
+		if name := stopped[0].config.Name; churn.wait() || !strings.Contains(churn.getErrorText(), "abandoned actions on "+name) {
+			w.fail("command", "%s has left %s stopped, but its error is %q", churn, name, churn.getErrorText())
+		}
+		w.requireCommand(w.operators[0], "up", "--timeout=30s")
 	}))
 }
