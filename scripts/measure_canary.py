@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/cpuload"
 	"rowena.example/snownet/internal/platform/diagnostics"
 )
 
@@ -42,7 +43,7 @@ var (
 )
 
 func runDefect([]chain.ExecutedBlock) {
-	for budget := (readCPUTime() - wastedTime) / 10; wastedTime < budget; {
+	for budget := (cpuload.ReadProcessTime() - wastedTime) / 10; wastedTime < budget; {
 		wastedTime += diagnostics.MeasureCPUTime(wasteCPU)
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/cpuload"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/verification"
@@ -38,7 +38,7 @@ func (n *Node) GetStatus() client.Status {
 		HistoryFromHeight: report.head.Height + 1, Bottleneck: report.engine.Bottleneck,
 		PendingTransfers: report.engine.PendingTransfers, PooledTransfers: report.engine.PooledTransfers, UndecidedBlocks: report.engine.UndecidedBlocks,
 		PID: n.pid, CredentialVersion: n.getCredentialVersion(), StartedAtUnixMs: n.startedAt.UnixMilli(), FirstServedAtUnixMs: n.health.firstServedAtUnixMs.Load(),
-		CPUSeconds: readCPUTime().Seconds(),
+		CPUSeconds: cpuload.ReadProcessTime().Seconds(),
 		Counters:   listEngineCounters(report.engine.Counters), Traffic: n.metrics.readTraffic(n.config.GenesisHash),
 	}
 	if payments := n.health.drainingPayments.Load(); payments != nil {
@@ -195,12 +195,6 @@ func listEngineCounters(counters engine.Counters) map[string]uint64 {
 		"verdict_timeouts": counters.VerdictTimeouts, "incomplete_verdicts": counters.IncompleteVerdicts, "forgeries_with_verdicts": counters.ForgeriesWithVerdicts,
 		"rival_heights": counters.RivalHeights, "near_even_splits": counters.NearEvenSplits,
 	}
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // readResidentBytes returns the resident set size and its peak. Without /proc, both are the Go

@@ -1,7 +1,19 @@
-// Package cpuload measures how much of its processors a process could not have used in addition.
+// Package cpuload measures the CPU time of a process, and how much of its processors it could not have used in addition.
 package cpuload
 
-import "github.com/prometheus/procfs"
+import (
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// ReadProcessTime returns the user and system time that this process has used.
+func ReadProcessTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
 
 // Times are seconds since the machine's start, summed over the processors on which the process may run.
 // Total includes the time that a hypervisor took.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -74,16 +75,19 @@ type comparisonRule struct {
 	listValues func(*Run, Phase) []float64
 	// isPersistent tells a lasting difference from noise, given the sorted values of both runs.
 	isPersistent func(better, worse []float64, isMuchWorse func(better, worse float64) bool) bool
+	// listControlValues, if set, returns the per-second values of a quantity that depends on the machine's
+	// speed like the metric, but not on the release.
+	listControlValues func(*Run, Phase) []float64
 }
 
 var comparisonRules = []comparisonRule{
-	{P50, 10, 1, listLatencies(P50), isDistributionShifted},
-	{P99, 50, 1, listLatencies(P99), isTailLonger},
+	{P50, 10, 1, listLatencies(P50), isDistributionShifted, nil},
+	{P99, 50, 1, listLatencies(P99), isTailLonger, nil},
 	{metric: MaxLatency},
 	{metric: ConflictP99},
 	{metric: Throughput},
-	{CPU, 0.05, resourceThresholdFactor, listMedians(getCPU), isDistributionShifted},
-	{Memory, 32 << 20, resourceThresholdFactor, listMedians(getMemory), isDistributionShifted},
+	{CPU, 0.05, resourceThresholdFactor, listMedians(getCPU), isDistributionShifted, listMedians(getRunnerCPU)},
+	{Memory, 32 << 20, resourceThresholdFactor, listMedians(getMemory), isDistributionShifted, nil},
 }
 
 // isDistributionShifted holds if the median second is much worse, and the interquartile ranges are disjoint.
@@ -116,6 +120,21 @@ func listMedians(getSpread func(Sample) *Spread) func(*Run, Phase) []float64 {
 		}
 		return values
 	}
+}
+
+func getRunnerCPU(sample Sample) *Spread {
+	if sample.RunnerCPUCores == 0 {
+		return nil
+	}
+	return NewSpread([]float64{sample.RunnerCPUCores})
+}
+
+// measureControl returns the median of the rule's control in a phase, or 0 if there is none.
+func (r comparisonRule) measureControl(run *Run, phase Phase) float64 {
+	if r.listControlValues == nil {
+		return 0
+	}
+	return cmp.Or(NewSpread(r.listControlValues(run, phase)), &Spread{}).Median
 }
 
 // Compare judges runB against runA, phase by phase. Phases are matched by name.
@@ -194,7 +213,11 @@ func (c *Comparison) comparePhase(phaseA, phaseB Phase) (isJudged bool) {
 		var explanation string
 		if rule.listValues != nil {
 			secondsA, secondsB := rule.listValues(c.runA, phaseA), rule.listValues(c.runB, phaseB)
-			row.Finding, explanation = rule.judgeChange(valueA, valueB, secondsA, secondsB, c.Threshold)
+			controlA, controlB := rule.measureControl(c.runA, phaseA), rule.measureControl(c.runB, phaseB)
+			if controlA == 0 || controlB == 0 {
+				controlA, controlB = 1, 1
+			}
+			row.Finding, explanation = rule.judgeChange(valueA, valueB, secondsA, secondsB, controlB/controlA, c.Threshold)
 			isJudged = isJudged || min(len(secondsA), len(secondsB)) >= minSecondCount
 		}
 		switch rise := fmt.Sprintf("%s in %q rose from %s to %s", row.Metric, row.Phase, row.TextA, row.TextB); row.Finding {
@@ -208,7 +231,8 @@ func (c *Comparison) comparePhase(phaseA, phaseB Phase) (isJudged bool) {
 	return isJudged
 }
 
-func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB []float64, threshold float64) (judgment Judgment, explanation string) {
+// judgeChange takes as controlRatio the factor by which the rule's control rose from A to B.
+func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB []float64, controlRatio, threshold float64) (judgment Judgment, explanation string) {
 	slices.Sort(secondsA)
 	slices.Sort(secondsB)
 	if min(len(secondsA), len(secondsB)) < longPhaseSecondCount {
@@ -221,13 +245,15 @@ func (r comparisonRule) judgeChange(valueA, valueB float64, secondsA, secondsB [
 	switch {
 	case isMuchWorse(valueA, valueB) && !isLong:
 		return Inconclusive, fmt.Sprintf("the phase has under %d s of measurements", minSecondCount)
+	case isMuchWorse(valueA, valueB) && !isMuchWorse(valueA*controlRatio, valueB):
+		return Inconclusive, fmt.Sprintf("the CPU time of `snownet run` itself rose by %.0f%%", 100*(controlRatio-1))
 	case isMuchWorse(valueA, valueB) && r.isPersistent(secondsA, secondsB, isMuchWorse):
 		return Regression, ""
 	case isMuchWorse(valueA, valueB):
 		worstA := secondsA[len(secondsA)-1]
 		worse := slices.DeleteFunc(slices.Clone(secondsB), func(value float64) bool { return !isMuchWorse(worstA, value) })
 		return Inconclusive, fmt.Sprintf("only %d of B's %d seconds are much worse than A's worst, which has %s", len(worse), len(secondsB), r.metric.FormatValue(worstA))
-	case isMuchWorse(valueB, valueA) && isLong && r.isPersistent(secondsB, secondsA, isMuchWorse):
+	case isMuchWorse(valueB, valueA) && isMuchWorse(valueB/controlRatio, valueA) && isLong && r.isPersistent(secondsB, secondsA, isMuchWorse):
 		return Improvement, ""
 	}
 	return "", ""

@@ -65,6 +65,35 @@ func TestCompareFlagsResourceGrowth(t *testing.T) {
 	}
 }
 
+func TestCompareBlamesNoReleaseForASlowerMachine(t *testing.T) {
+	newLoadedRun := func(nodeCores, runnerCores float64) *Run {
+		run := newRun(100, 100, 100, 100, 100)
+		for index := range run.Samples {
+			run.Samples[index].CPUCores, run.Samples[index].RunnerCPUCores = NewSpread([]float64{nodeCores}), runnerCores
+		}
+		run.Total.SummarizeResources(run.Samples)
+		return run
+	}
+	for name, testCase := range map[string]struct {
+		nodeCores, runnerCores float64
+		expected, reversed     Judgment
+	}{
+		"slower machine":                   {0.13, 0.22, Inconclusive, ""},
+		"slower release":                   {0.13, 0.12, Regression, Improvement},
+		"slower release on slower machine": {0.26, 0.22, Regression, Improvement},
+		"slower release on faster machine": {0.13, 0.06, Regression, Improvement},
+		"run without the runner's time":    {0.13, 0, Regression, Improvement},
+	} {
+		judgeCPU := func(a, b *Run) Judgment {
+			rows := slices.DeleteFunc(Compare(a, b, DefaultThreshold).Rows, func(row ComparisonRow) bool { return row.Metric != CPU.Name })
+			return rows[len(rows)-1].Finding
+		}
+		baseline, candidate := newLoadedRun(0.07, 0.12), newLoadedRun(testCase.nodeCores, testCase.runnerCores)
+		require.Equal(t, testCase.expected, judgeCPU(baseline, candidate), name)
+		require.Equal(t, testCase.reversed, judgeCPU(candidate, baseline), name)
+	}
+}
+
 func TestCompareIsAntisymmetric(t *testing.T) {
 	opposites := map[Judgment]Judgment{Regression: Improvement, Improvement: Regression}
 	rapid.Check(t, func(t *rapid.T) {

@@ -170,6 +170,8 @@ type Sample struct {
 	CPUCores      *Spread        `json:"cpu_cores"`
 	MemoryBytes   *Spread        `json:"memory_bytes"`
 	DiskBytes     *Spread        `json:"disk_bytes"`
+	// RunnerCPUCores is what the process that runs the scenario used since the previous sample, or 0 if that is unknown.
+	RunnerCPUCores float64 `json:"runner_cpu_cores,omitzero"`
 }
 
 // Spread is the distribution of one value over the nodes.

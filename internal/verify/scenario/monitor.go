@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/cpuload"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 	"rowena.example/snownet/internal/verify/report"
@@ -88,6 +89,9 @@ type monitor struct {
 	// longestAbsences has, for each sample, the longest time since a node last voted and served without a fault.
 	longestAbsences []time.Duration
 	exercises       exerciseLog
+	// runnerCPUTime is what this process had used at runnerMeasuredAt.
+	runnerCPUTime    time.Duration
+	runnerMeasuredAt time.Time
 }
 
 func newMonitor(timeZero time.Time) *monitor {
@@ -145,7 +149,7 @@ func (m *monitor) takeSample(ctx context.Context, network *apply.Executor) {
 func (m *monitor) recordStatuses(statuses *observe.Report, requestedAt, answeredAt time.Time) {
 	sample := report.Sample{
 		Seconds: report.RoundSeconds(requestedAt.Sub(m.timeZero)), RosterSize: statuses.RosterSize,
-		HealthCounts: map[string]int{}, ReleaseCounts: map[string]int{},
+		HealthCounts: map[string]int{}, ReleaseCounts: map[string]int{}, RunnerCPUCores: m.measureRunnerCPU(answeredAt),
 	}
 	var heights, cpuCores, memoryBytes, diskBytes []float64
 	observations, stopped := map[string]observation{}, stoppedSample{after: requestedAt, before: answeredAt}
@@ -190,6 +194,16 @@ func (m *monitor) recordStatuses(statuses *observe.Report, requestedAt, answered
 			m.exercises.recordExercise(voter.Release, runBesideOther, voter.Name, requestedAt)
 		}
 	}
+}
+
+// measureRunnerCPU returns the cores that this process has used since the previous call, or 0 for the first call and for a short interval.
+func (m *monitor) measureRunnerCPU(now time.Time) (cores float64) {
+	cpuTime := cpuload.ReadProcessTime()
+	if elapsed := now.Sub(m.runnerMeasuredAt); !m.runnerMeasuredAt.IsZero() && elapsed >= minSampleInterval/2 {
+		cores = (cpuTime - m.runnerCPUTime).Seconds() / elapsed.Seconds()
+	}
+	m.runnerCPUTime, m.runnerMeasuredAt = cpuTime, now
+	return cores
 }
 
 // recordRosterSize runs before sample and its observations are stored. It ignores a network with
