@@ -100,6 +100,8 @@ type gossiper struct {
 	heardAt, roundAt, expiredAt, changedAt time.Duration
 	// isPolled says that a payload has arrived since the last round. isSettled is decided at each round.
 	isPolled, isSettled bool
+	// hasMoved says that the node has claimed its name at a new address since the last round.
+	hasMoved bool
 }
 
 func newGossiper(book *addressBook) *gossiper {
@@ -207,7 +209,8 @@ func (g *gossiper) chooseTargets(now time.Duration) []packet {
 		}
 	}
 	switch {
-	case g.isIsolated(now) || peerCount == 0:
+	case g.isIsolated(now) || peerCount == 0 || g.hasMoved:
+		g.hasMoved = false
 		addBootstrap(isolatedFanout)
 		for range min(isolatedFanout, peerCount) {
 			addPeer(1)

@@ -35,6 +35,14 @@ func (g *gossiper) claimName(now time.Duration) {
 	g.roundAt = min(g.roundAt, now-fastInterval)
 }
 
+// supersedeDuplicate claims the node's name from an earlier process at another address. The bootstrap nodes
+// have ignored the provisional record, and may have moved too, so the next round sends them the new one.
+func (g *gossiper) supersedeDuplicate(now time.Duration) {
+	g.book.duplicate = Peer{}
+	g.hasMoved = g.hasMoved || g.book.deferredVersion != 0
+	g.claimName(now)
+}
+
 // checkDuplicates passes each addressBook.duplicate to Config.CheckDuplicate, whose error ends Run.
 func (n *Network) checkDuplicates() {
 	for {
@@ -55,9 +63,8 @@ func (n *Network) checkDuplicates() {
 			}
 		}
 		n.updateGossip(func(now time.Duration) {
-			if book := n.gossip.book; book.duplicate.Address == duplicate.Address && n.ctx.Err() == nil {
-				book.duplicate = Peer{}
-				n.gossip.claimName(now)
+			if n.gossip.book.duplicate.Address == duplicate.Address && n.ctx.Err() == nil {
+				n.gossip.supersedeDuplicate(now)
 			}
 		})
 		clock.Sleep(n.ctx, duplicateCheckInterval)

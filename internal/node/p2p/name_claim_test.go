@@ -3,6 +3,7 @@ package p2p
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,5 +48,31 @@ func TestDuplicateReplacesARecordOnlyAfterItsCheck(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestNodesThatHaveAllMovedFindEachOther(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 12
+	s := newGossipSimulation(t, nodeCount)
+	s.runUntilConverged()
+	// Each node has a peer file with the old addresses, and the new address of its predecessor.
+	for index, old := range s.nodes[:nodeCount] {
+		old.isStopped = true
+		node := s.addNode(old.book.self.id, old.book.self.record.Name, 1)
+		node.book.makeVersionProvisional()
+		node.setBootstrapAddresses(0, []netip.AddrPort{getSimulatedAddress(nodeCount + index - 1)})
+		for _, cached := range old.book.listRecords(0) {
+			cached.Version += minClaimedVersion
+			node.mergeRecord(0, agedRecord{cached.record, listExpiry})
+		}
+	}
+	for startedAt := s.now; !s.hasConverged(); s.runStep() {
+		for _, node := range s.nodes[nodeCount:] {
+			if node.book.duplicate.Name != "" {
+				node.supersedeDuplicate(s.now - node.startedAt)
+			}
+		}
+		require.Less(t, s.now-startedAt, isolationTimeout)
 	}
 }
