@@ -70,14 +70,13 @@ func TestStreamIsNotReadWhileItsAnswersPileUp(t *testing.T) {
 	go func() { served <- node.Server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { require.NoError(t, <-served) })
 
-	node.SetPoolCapacity(0) // Each line is answered at once.
+	node.SetFullAccounts(1) // Each line is answered at once.
 	stream, line := openStreamAt(t, "http://"+listener.Addr().String(), node.Name), encodeJSON(t, network.Sign(1, 2, 10, 0))
 	stream.writeLines(line)
 	clocktest.WaitUntil(t, apitest.WaitTimeout, "the stream's second write blocks", func() bool { return listener.writeCount.Load() > 1 })
 	floodStream(t, stream, line)
 	countSubmitted := func() uint64 { return node.Server.GetCounters()["api_submitted_transfers"] }
-	clocktest.WaitUntil(t, apitest.WaitTimeout, "the backlog is full", func() bool { return countSubmitted() > 1024 })
-	node.SetPoolCapacity(100)
+	clocktest.WaitUntil(t, apitest.WaitTimeout, "the backlog is full", func() bool { return countSubmitted() >= 1024 })
 	network.AcceptBlocksEvery(20 * time.Millisecond)
 	for nonce := range uint64(10) {
 		result, err := nodeClient.Submit(t.Context(), network.Sign(2, 1, 10, nonce), apitest.WaitTimeout)

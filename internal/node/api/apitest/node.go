@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type Node struct {
 	lookupError   error
 	ancestryError error
 	poolCapacity  int
+	fullAccounts  []uint32
 }
 
 func startNode(network *Network, name string) *Node {
@@ -125,6 +127,9 @@ func (n *Node) SetAncestryError(err error) { n.update(func() { n.ancestryError =
 // SetPoolCapacity sets the number of pending transfers at which Submit refuses.
 func (n *Node) SetPoolCapacity(capacity int) { n.update(func() { n.poolCapacity = capacity }) }
 
+// SetFullAccounts makes Submit refuse the new transfers of accounts with api.ErrAccountFull.
+func (n *Node) SetFullAccounts(accounts ...uint32) { n.update(func() { n.fullAccounts = accounts }) }
+
 func (n *Node) update(change func()) {
 	n.network.mutex.Lock()
 	defer n.network.mutex.Unlock()
@@ -154,6 +159,8 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 				failures[i] = api.ErrKeyReplaced
 			} else if _, isPending := n.ages[transfer.Payment]; isPending {
 				failures[i] = api.ErrAlreadyPending
+			} else if slices.Contains(n.fullAccounts, transfer.From) {
+				failures[i] = api.ErrAccountFull
 			} else if len(n.pool) >= n.poolCapacity {
 				failures[i] = api.ErrPoolFull
 			} else {
