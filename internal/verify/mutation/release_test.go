@@ -92,29 +92,38 @@ func TestUnchangedReleasePassesTheUpgrade(t *testing.T) {
 	}
 }
 
-// The test is not parallel, because it compares latencies. Its three runs are simultaneous, because the CPU time
-// of equal work can nearly double from one minute to the next on a virtual machine.
+// The test is not parallel, because it compares latencies. The CPU time of equal work can nearly double from one minute
+// to the next on a virtual machine, so only simultaneous runs must agree in it.
 func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	binaryPath, slowPath := buildRelease(t), buildRelease(t, "-overlay", writeOverlay(t, slowdownBug))
 	// With equal round trips, the latency does not depend on which nodes propose.
 	scenarioPath := filepath.Join(t.TempDir(), "steady.yaml")
 	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
-	baseline, repeated, slow := t.TempDir(), t.TempDir(), t.TempDir()
+	baseline, repeated, slow, later := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	rehearseRelease := func(outputDirectory, releasePath string) {
+		t.Run(filepath.Base(outputDirectory), func(t *testing.T) {
+			run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
+			t.Log("\n" + run.Format())
+		})
+	}
 	var runs sync.WaitGroup
 	for outputDirectory, releasePath := range map[string]string{baseline: binaryPath, repeated: binaryPath, slow: slowPath} {
-		runs.Go(func() {
-			t.Run(filepath.Base(outputDirectory), func(t *testing.T) {
-				run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
-				t.Log("\n" + run.Format())
-			})
-		})
+		runs.Go(func() { rehearseRelease(outputDirectory, releasePath) })
 	}
 	runs.Wait()
 	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, repeated); exitStatus != 0 {
 		t.Errorf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
 	}
-	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, slow)
+	rehearseRelease(later, binaryPath)
+	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, later)
+	hasRise := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
+		return row.Finding == report.Regression || row.Finding == report.Inconclusive && row.Metric != report.CPU.Name
+	})
+	if hasRise || len(comparison.Rows) == 0 || len(comparison.Regressions)+len(comparison.Differences) > 0 {
+		t.Errorf("successive runs of one release: exit status %d with %+v, expected at most an inconclusive rise of CPU time", exitStatus, comparison)
+	}
+	comparison, exitStatus = runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, slow)
 	isFlagged := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
 		return row.Metric == report.P50.Name && row.Finding == report.Regression
 	})
