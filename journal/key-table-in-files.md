@@ -1,4 +1,4 @@
-# The key table in mapped files
+# The key table in files
 
 **Problem.** Every opening and key replacement stayed on each validator's heap. One funded account can cause about 6,050,000 of them:
 1,000,000 openings, 4 replacements for each, and the shared pool. Whoever has the genesis keys can add 4 for each of those accounts.
@@ -12,16 +12,16 @@ may exceed its live size by half, and a growing slice exists twice. An opened ac
 | Smaller records | The snapshot's 72 bytes are needed to answer retries, so this gains at most half |
 | A genesis limit on replacements | Release 4 would ignore it and diverge, existing networks would stay exposed, and a client could block the replacement of a leaked key |
 | Refuse at the API | Each entry node may hold 16,384 pending changes, so the excess grows with the roster |
-| Read the records with `pread` | One check of a key may read 1,024 records |
-| Map unnamed files in the data directory | Chosen. No format or rule changes, and the kernel can reclaim the pages |
+| Read the records with `pread` | One check of a key may read 1,024 records. Chosen in the end, with a cache |
+| Map unnamed files in the data directory | Chosen first, and measured below. It [gave wrong answers and hung the process](bugs/bug-key-table-trusts-disk.md) on a faulty disk |
 
-The files are a cache, rebuilt from the snapshot at each start. The first 256 KiB of each array stay on the heap, so a network with
-few changes never waits for them. The nonce index uses linear hashing, because a rehash would stop a commit.
+The files are a cache, rebuilt from the snapshot at each start. Each of the four arrays keeps 4 MiB on the heap, so a network with
+under 49,000 changes never uses them. The nonce index uses linear hashing, because a rehash would stop a commit.
 
 The ledger's 16 bytes remain private. `up` and `add` count 40 for each possible opening, and `up` lowers the default of
 `--max-opened-accounts` until that takes at most half of each host's spare memory. Release 4 obeys that limit.
 
-## Measurements
+## Measurements of the mapped files
 
 One validator with 100,000 accounts shared one core with its client. There was one run of each build. Sizes are in MiB, 8 s after each round.
 
@@ -45,7 +45,7 @@ a killed one restarted, and `audit` passed. No run was short of memory, so the s
 
 ## What remains
 
-- A change takes about 96 bytes of disk, which `status` does not count in the node's size, beside 72 in each snapshot. `memory_bytes` includes the mapped pages.
+- A change takes about 96 bytes of disk, which `status` does not count in the node's size, beside 72 in each snapshot.
 - If no file can be created, as on a full disk, the table grows on the heap, and the node logs that. A data directory on tmpfs gains nothing.
 - `up` estimates 20 MiB for a validator with 100,000 accounts. Under 12,000 plain transfers a second, one took 89 MiB.
   Counting the 192 MiB that load can take would refuse 60 local validators on any machine below 12 GiB.

@@ -75,7 +75,11 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
-	memory.SetBackingDirectory(config.DataDirectory, logger)
+	results := make(chan error, 1)
+	memory.SetBacking(&memory.Backing{Directory: config.DataDirectory, CacheBytes: arrayCacheBytes, Logger: logger, Fail: func(err error) {
+		logger.Error("the disk has damaged the key table, which the next start rebuilds", "error", err)
+		results <- err
+	}})
 	validator, err := node.New(config, node.NewEnvironment(app.environment), logger)
 	if err != nil {
 		return err
@@ -98,8 +102,12 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 	})
 	ctx, cancel := app.applyTimeout(command, 0)
 	defer cancel()
-	return runWithExitTimeout(ctx, validator.Run)
+	go func() { results <- runWithExitTimeout(ctx, validator.Run) }()
+	return <-results
 }
+
+// arrayCacheBytes applies to each of the key table's four arrays. journal/key-table-in-files.md has its effect on speed.
+const arrayCacheBytes = 4 << 20
 
 // nodeExitTimeout is far above the 3 s that a graceful shutdown may take.
 const nodeExitTimeout = 10 * time.Second

@@ -76,7 +76,7 @@ func (t *totals) addRecord(added *record) {
 }
 
 // Table is the committed log, with its indexes. Clients decide its size, so all that grows is in a memory.Array,
-// which takes none of a validator's private memory.
+// which takes a bounded amount of a validator's memory.
 type Table struct {
 	genesis *chain.Genesis
 	// mutex is held by Commit, and by the methods that may run during one.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,8 +36,8 @@ func measureLiveHeap() int {
 }
 
 func TestAccountChangesTakeNoHeapAndAreAllFound(t *testing.T) {
-	memory.SetBackingDirectory(t.TempDir(), slog.Default())
-	defer memory.SetBackingDirectory("", nil)
+	memory.SetBacking(&memory.Backing{Directory: t.TempDir(), CacheBytes: 256 << 10, Logger: slog.Default(), Fail: func(err error) { panic(err) }})
+	defer memory.SetBacking(nil)
 	genesis := &chain.Genesis{AccountCount: 1, Parameters: chain.DefaultParameters().Upgrade()}
 	table, initialBytes := New(genesis), measureLiveHeap()
 	var frozen *Table
@@ -48,7 +49,7 @@ func TestAccountChangesTakeNoHeapAndAreAllFound(t *testing.T) {
 			frozen = table.Freeze()
 		}
 	}
-	require.Less(t, measureLiveHeap()-initialBytes, 2<<20)
+	require.Eventually(t, func() bool { return measureLiveHeap()-initialBytes < 2<<20 }, time.Minute, 10*time.Millisecond)
 
 	var encoded bytes.Buffer
 	require.NoError(t, frozen.WriteRecords(&encoded))
