@@ -61,10 +61,11 @@ type stream struct {
 
 	lastHeard, lastSent, lastDecidedAt time.Duration
 	// If isLineDue, the node has owed a heartbeat or an answer since lineDueSince.
-	lineDueSince        time.Duration
-	isLineDue, isSilent bool
-	suspendedUntil      time.Duration
-	suspensionCount     int
+	// totalSilence is the time from then to the last check, without the pauses of this process.
+	lineDueSince, totalSilence time.Duration
+	isLineDue, isSilent        bool
+	suspendedUntil             time.Duration
+	suspensionCount            int
 	// A node keeps room for new transfers, so its 429 for an old one sets only backlogThrottle.
 	throttle, backlogThrottle throttle
 }

@@ -127,6 +127,7 @@ func (p *Pool) checkStreams(now time.Duration) {
 	minTokens := minResendRate * resendTokenLifetime.Seconds()
 	p.resendTokens = minTokens + (p.resendTokens-minTokens)*math.Exp(-float64(now-p.lastCheck)/float64(resendTokenLifetime))
 	decisionFactor := math.Exp(-float64(now-p.lastCheck) / float64(backlogLatency))
+	previousCheck := p.lastCheck
 	if p.lastCheck = now; now-p.lastDecidedAt > p.timeout/2 {
 		p.resendTokens = min(p.resendTokens, minTokens) // A few resends show whether any node gets transfers decided.
 	}
@@ -147,7 +148,10 @@ func (p *Pool) checkStreams(now time.Duration) {
 			open.isSilent = true
 			p.expireStream(open, now)
 		}
-		if silence > p.options.SilenceTimeout+disconnectTimeout {
+		if open.lineDueSince >= previousCheck {
+			open.totalSilence = 0
+		}
+		if open.totalSilence += min(silence, now-previousCheck); open.totalSilence > p.options.SilenceTimeout+disconnectTimeout {
 			open.cancel(errSilent)
 		}
 	}

@@ -388,6 +388,17 @@ func TestPauseOfThePoolIsNotSilenceOfTheNodes(t *testing.T) {
 	require.False(t, slices.ContainsFunc(s.streams, func(open *stream) bool { return open.isSilent }))
 }
 
+func TestSilentStreamIsClosedByAPoolThatPausesOften(t *testing.T) {
+	s := newScript(t, 2, 1000)
+	s.peers[0].isPaused = true
+	for range 3 {
+		s.advance(time.Second)
+		s.now += 2 * heartbeatInterval
+	}
+	require.Error(t, s.peers[0].ctx.Err())
+	require.NoError(t, s.peers[1].ctx.Err())
+}
+
 func TestIdleStreamIsProbedAndClosedIfSilent(t *testing.T) {
 	s := newScript(t, 2, 0)
 	s.peers[0].isPaused = true

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,6 +128,7 @@ func (e *effectServer) serveStream(writer http.ResponseWriter, request *http.Req
 		}
 		err = writeEvent(client.StreamEvent{Index: index, Result: &result})
 	}
+	_ = controller.SetReadDeadline(time.Now()) // Otherwise net/http closes the connection only after the request's body has ended.
 	panic(http.ErrAbortHandler)
 }
 
