@@ -187,8 +187,20 @@ func (r *run) recoverChain() {
 				r.counts["--destroyed"]++
 				flags += " --destroyed " + joinNames(lost, ",")
 			}
+		case asksFor("run 'snownet restore'") && !slices.ContainsFunc(nodes, nodeStatus.isUnavailable) && len(r.backups) > 0:
+			r.restoreAfterTotalLoss()
+			return
 		default:
 			return // repairNetwork goes on from the status.
 		}
 	}
+}
+
+// restoreAfterTotalLoss follows the advice of a `recover` that has found no block, unless a data directory has one.
+func (r *run) restoreAfterTotalLoss() {
+	for stored, copies := range r.readDisks() {
+		r.t.Fatalf("%v: recover has found no block, but the copies of %s are %v", errLastCopy, stored, copies)
+	}
+	r.counts["total losses"]++
+	r.restoreBackup()
 }
