@@ -8,6 +8,6 @@ Found by a model, with seed 104 of `internal/verify/dataloss`.
 
 **Fix.** The node's warning names `restore` for the loss of all disks, and so does each refusal of `recover` that found no block. Only text changes.
 
-**Limit.** The summary of `status` still advises `recover` first. Seed 104 still has no remedy in its test, whose operator does not restore after this refusal.
+**Limit.** The summary of `status` advises `recover` first, since a drained disk or a store may still hold the chain.
 
-**Tests.** `TestRecoverAdvisesRestoreAfterTheLossOfAllDisks`, and the check of the warning in `internal/node/statesync/epochs_test.go`.
+**Tests.** `TestRecoverAdvisesRestoreAfterTheLossOfAllDisks`, and the check of the warning in `internal/node/statesync/epochs_test.go`. Seed 104 passes: its operator now restores after this refusal, once the checker has found no block on any disk.
