@@ -71,6 +71,9 @@ func (w *world) checkSettledArchiveCount() {
 // checkDamageIsRepaired requires that an archive node finds and repairs damage which no client reads.
 func (w *world) checkDamageIsRepaired(operator *computer) {
 	for _, archive := range filterSlice(w.listArchives(), func(other nodeDirectory) bool { return w.storeCount == 0 && w.isDamaged(other.getDataPath()) }) {
+		if w.findProcess(archive.name).Machine != archive.machine.Machine { // Nothing writes to a superseded copy.
+			continue
+		}
 		height := readLocked(w, w.chain.getHeight)
 		var missing heights
 		hasRunUp := false
