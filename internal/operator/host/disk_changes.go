@@ -123,23 +123,35 @@ func (l *Local) deleteNode(ctx context.Context, current *record, preconditions P
 	if err := current.removeDataLinks(); err != nil {
 		return err
 	}
-	if err := current.deleteData(); err != nil {
+	if err := current.deleteNodeFiles(); err != nil {
 		return err
 	}
 	l.releasePorts(current.directory, current.PeerPort)
-	return errors.Join(l.removeMarks(current.Name), statefile.RemoveTree(l.Environment.Files, current.directory))
+	if err := l.removeMarks(current.Name); err != nil {
+		return err
+	}
+	// The labels outlast the record. After an interruption, a record without them would look like an unmounted disk.
+	if err := statefile.RemoveTree(l.Environment.Files, current.getPath(recordFileName)); err != nil {
+		return err
+	}
+	return errors.Join(statefile.ResetDirectory(l.Environment.Files, current.DataDirectory), statefile.RemoveTree(l.Environment.Files, current.directory))
 }
 
 // deleteData empties the data directory. Mount points and links stay, and only the node's own files are deleted behind them.
 func (r *record) deleteData() error {
+	if err := r.deleteNodeFiles(); err != nil {
+		return err
+	}
+	return statefile.ResetDirectory(r.environment.Files, r.DataDirectory)
+}
+
+// deleteNodeFiles deletes the files that the node has written to its data directory, and keeps the labels.
+func (r *record) deleteNodeFiles() error {
 	if err := store.DeleteFiles(r.environment.Files, r.DataDirectory); err != nil {
 		return err
 	}
 	// The record of a divergence must outlast the blocks that it is about.
-	if err := statefile.RemoveMatching(r.environment.Files, r.DataDirectory, nodeFilePattern); err != nil {
-		return err
-	}
-	return statefile.ResetDirectory(r.environment.Files, r.DataDirectory)
+	return statefile.RemoveMatching(r.environment.Files, r.DataDirectory, nodeFilePattern)
 }
 
 // removeDataLinks removes the data directory if it is a symbolic link, and otherwise the links in it.
