@@ -7,7 +7,7 @@ import threading
 import zlib
 from array import array
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Protocol
 
@@ -92,6 +92,8 @@ class FileNonceStore:
             owner_id, first_nonce = self._header
             if owner_id != payer_id:
                 raise ValueError(f"{self._path} belongs to the network and account {owner_id}, not to {payer_id}")
+            if not isinstance(payout.receiver_key, str):  # A data frame has NaN for a missing key, which is not JSON.
+                payout = replace(payout, receiver_key=None)
             if payout.reference not in self._payouts:
                 synced_count = self._sync_records() if self._synced_count is None else self._synced_count
                 key_field = {} if payout.receiver_key is None else {"receiver_key": payout.receiver_key}

@@ -97,6 +97,11 @@ class NetworkTest(unittest.TestCase):
         with self.assertRaisesRegex(RefusedError, "unauthorized"):
             self.connect_client(token="wrong").get_network()
 
+    def test_missing_key_of_a_data_frame_is_not_stored(self):
+        path = Path(self.directory, "untyped-nonces")
+        FileNonceStore(path).assign_nonce("payer", Payout(1, 6, 1, float("nan")), lambda: 0)
+        self.assertNotIn("receiver_key", path.read_text())
+
     def test_bad_payouts_take_no_nonce(self):
         payer = Payer(self.client, self.create_signer(5), 5, FileNonceStore(f"{self.directory}/other-nonces"))
         with self.assertRaises(RefusedError):

@@ -37,6 +37,11 @@ function extendChecksum(checksum: number, { reference, receiver, amount, receive
   return crc32(`${reference}:${receiver}:${amount}:${receiverKey}`, checksum);
 }
 
+function decodePayout(record: Document): Payout {
+  if (!("receiver" in record)) throw new RangeError("the payout lacks a receiver");
+  return { reference: BigInt(record.reference), receiver: record.receiver, amount: BigInt(record.amount), ...(record.receiver_key && { receiverKey: record.receiver_key }) };
+}
+
 /**
  * Returns the record that begins at the file's `offset`, or undefined if it is torn. Throws for what no crash leaves.
  * A crash cuts a record short, or zeroes it from the end of a record or the start of a sector to the end of a sector or of the line.
@@ -90,14 +95,16 @@ export class FileNonceStore implements NonceStore {
     const header = this.#header!;
     if (header.payerID !== payerID) throw new RangeError(`${this.#path} belongs to the network and account ${header.payerID}, not to ${payerID}`);
     if (this.#syncedCount === undefined) await this.#syncRecords();
-    const { reference, receiver, amount, receiverKey } = payout;
-    if (!this.#assignments.has(reference)) {
-      const proof = { min_nonce: `${header.firstNonce + BigInt(this.#syncedCount!)}`, checksum: this.#formatChecksum(this.#syncedCount!, payout) };
-      this.#updateFile({ reference: `${reference}`, receiver, amount: `${amount}`, receiver_key: receiverKey, ...proof });
+    const fields = { reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}`, receiver_key: payout.receiverKey || undefined };
+    // A record that does not read back with its checksum would make the store unusable.
+    const stored = decodePayout(JSON.parse(JSON.stringify(fields)));
+    if (!this.#assignments.has(stored.reference)) {
+      const proof = { min_nonce: `${header.firstNonce + BigInt(this.#syncedCount!)}`, checksum: this.#formatChecksum(this.#syncedCount!, stored) };
+      this.#updateFile({ ...fields, ...proof });
     }
     // The record may be that of another process, which has not synced it yet.
     await this.#syncRecords();
-    return this.#assignments.get(reference)!;
+    return this.#assignments.get(stored.reference)!;
   }
 
   #formatChecksum(syncedCount: number, payout: Payout): string {
@@ -162,8 +169,8 @@ export class FileNonceStore implements NonceStore {
       this.#header = { payerID: record.payer_id, firstNonce: BigInt(record.first_nonce) };
       return;
     }
-    if (!names.every((name) => PAYOUT_FIELDS.has(name)) || !("receiver" in record)) throw new Error("it has an unknown field, or lacks one");
-    const payout = { reference: BigInt(record.reference), receiver: record.receiver, amount: BigInt(record.amount), ...(record.receiver_key && { receiverKey: record.receiver_key }) };
+    if (!names.every((name) => PAYOUT_FIELDS.has(name))) throw new Error("it has an unknown field");
+    const payout = decodePayout(record);
     const payoutCount = this.#assignments.size;
     if ("min_nonce" in record || "checksum" in record) {
       const syncedCount = this.#header ? Number(BigInt(record.min_nonce) - this.#header.firstNonce) : -1;

@@ -118,3 +118,12 @@ test("bad payouts take no nonce", async (t) => {
   await assert.rejects(payer.payOnce({ reference: 1n, receiver: 6, amount: 1n }), /already belongs/);
   assert.equal((await client.getAccount(5)).nextNonce, 1n);
 });
+
+test("a payout from untyped data leaves the nonce store readable", async () => {
+  const assignNonce = (payout: object) => new FileNonceStore(`${directory}/untyped-nonces`).assignNonce("payer", payout as Payout, async () => 0n);
+  assert.equal((await assignNonce({ reference: 1n, receiver: 6, amount: 1n, receiverKey: null })).nonce, 0n);
+  await assert.rejects(assignNonce({ reference: 2n, receiver: 6, amount: 1.5 }), /1\.5/);
+  await assert.rejects(assignNonce({ reference: 2n, amount: 1n }), /lacks a receiver/);
+  assert.equal((await assignNonce({ reference: 2, receiver: 6, amount: "01" })).nonce, 1n);
+  assert.equal((await assignNonce({ reference: 3n, receiver: 6, amount: 1n })).nonce, 2n);
+});
