@@ -161,6 +161,9 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	if _, err := l.requestStatus(ctx, current, otherNodeTimeout); errors.Is(err, inventory.ErrOtherNode) {
 		return err
 	}
+	if err := l.finishInterruptedWipe(current); err != nil {
+		return err
+	}
 	found := l.inspectLabels(current)
 	binaryPath, err := l.findRelease(current.Release)
 	if err := cmp.Or(err, found.checkUsable()); err != nil {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -213,4 +214,44 @@ func TestCopyFromBeforeAResyncIsUnavailable(t *testing.T) {
 	require.Equal(t, label.Available, waitForStatus(t, local, "n0", matchAnyStatus).Disk.Reason)
 	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(backupDirectory, dataDirectory)))
 	requireUnavailable(t, local, label.OtherInstance)
+}
+
+// interruptedFiles fails every rename after the first remainingCount.
+type interruptedFiles struct {
+	vfs.FileSystem
+	remainingCount *atomic.Int32
+}
+
+func (f interruptedFiles) Rename(oldPath, newPath string) error {
+	if f.remainingCount.Add(-1) < 0 {
+		return errors.New("interrupted")
+	}
+	return f.FileSystem.Rename(oldPath, newPath)
+}
+
+func TestInterruptedResyncCanBeRepeatedOrFinishedByAStart(t *testing.T) {
+	resync := ActionRequest{Action: Wipe, Names: []string{"n0"}, Resync: new(Resync)}
+	for _, next := range []ActionRequest{resync, {Action: Start, Names: []string{"n0"}}} {
+		local, dataDirectory := newStoppedHost(t)
+		for renameCount, isInterrupted := int32(0), true; isInterrupted; renameCount++ {
+			options, files := local.options, interruptedFiles{local.Environment.Files, new(atomic.Int32)}
+			files.remainingCount.Store(renameCount)
+			options.Environment = local.Environment
+			options.Environment.Files = files
+			failures, err := NewLocal(options).ApplyAction(t.Context(), resync)
+			isInterrupted = err != nil || len(failures) > 0
+
+			failures, err = local.ApplyAction(t.Context(), next)
+			require.NoError(t, err)
+			require.Empty(t, failures, "after %d renames", renameCount)
+			applyAction(t, local, Kill, "n0")
+			status := waitForStatus(t, local, "n0", matchAnyStatus)
+			require.Empty(t, status.ReplacedInstances)
+			for _, directory := range storage.ListLabeledDirectories(dataDirectory) {
+				written, err := label.Read(vfs.OS{}, directory)
+				require.NoError(t, err)
+				require.Equal(t, status.Instance, written.Instance, "%s after %d renames", directory, renameCount)
+			}
+		}
+	}
 }

@@ -41,6 +41,9 @@ func (l *Local) inspectLabels(current *record) labelInspection {
 		part := &found.observed[index]
 		part.IsLinked = hasLinkBelow(l.getPath(), part.Path)
 		part.Err = cmp.Or(checkLinkTarget(part.Path), part.Err, genesisErr, ownerErr)
+		if part.Label != nil && !current.NextInstance.IsZero() && part.Label.Instance == current.NextInstance {
+			part.Label.Instance = current.Instance
+		}
 	}
 	// The quarantine has no label, so the data directory's names its owner.
 	found.observed[0].IsLinked = hasLinkBelow(l.getPath(), filepath.Join(current.DataDirectory, storage.QuarantineDirectoryName))

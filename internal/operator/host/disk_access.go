@@ -41,7 +41,10 @@ func (l *Local) InspectDisk(name string) (Disk, error) {
 // RunWhileStopped calls run with the node's disk, and keeps the node from starting
 // meanwhile. It fails if the node runs, or its data directory is unavailable.
 func (l *Local) RunWhileStopped(ctx context.Context, name string, run func(StoppedDisk) error) error {
-	return l.runNodeStopped(ctx, name, func(*record) error {
+	return l.runNodeStopped(ctx, name, func(current *record) error {
+		if err := l.finishInterruptedWipe(current); err != nil {
+			return err
+		}
 		disk, err := l.InspectStoppedDisk(name)
 		if err != nil {
 			return err

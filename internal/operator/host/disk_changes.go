@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -73,6 +74,11 @@ func (l *Local) adoptDisk(current *record) error {
 func (l *Local) replaceInstance(current *record, found labelInspection, writeLabels labelWriter) error {
 	if !found.IsAvailable() {
 		current.ReplacedInstances = append(current.ReplacedInstances, current.Instance)
+	} else if current.NextInstance.IsZero() {
+		current.NextInstance = chain.NewInstanceID()
+		if err := current.write(); err != nil {
+			return err
+		}
 	}
 	if err := current.formatDisk(found, writeLabels); err != nil {
 		return err
@@ -83,6 +89,17 @@ func (l *Local) replaceInstance(current *record, found labelInspection, writeLab
 	return l.writeBinding(current)
 }
 
+// finishInterruptedWipe labels the rest of a directory that has a NextInstance, and writes the record.
+func (l *Local) finishInterruptedWipe(current *record) error {
+	if current.NextInstance.IsZero() {
+		return nil
+	}
+	if found := l.inspectLabels(current); found.IsAvailable() {
+		return l.replaceInstance(current, found, label.Adopt) // A copy with the erased key may have taken the directory's path.
+	}
+	return nil
+}
+
 // labelWriter is label.Format or label.Adopt.
 type labelWriter func(files vfs.FileSystem, dataDirectory string, written label.Label) error
 
@@ -91,9 +108,14 @@ func (r *record) formatDisk(found labelInspection, writeLabels labelWriter) erro
 	if err := label.CheckAdoptable(found.expected, found.observed); err != nil {
 		return err
 	}
-	found.expected.Instance = chain.NewInstanceID()
-	r.Instance = found.expected.Instance
-	return writeLabels(r.environment.Files, r.DataDirectory, found.expected)
+	if found.expected.Instance = chain.NewInstanceID(); found.IsAvailable() {
+		found.expected.Instance = cmp.Or(r.NextInstance, found.expected.Instance)
+	}
+	if err := writeLabels(r.environment.Files, r.DataDirectory, found.expected); err != nil {
+		return err
+	}
+	r.Instance, r.NextInstance = found.expected.Instance, chain.InstanceID{}
+	return nil
 }
 
 // deleteNode kills the node and deletes its directory. It removes a link at or in the data directory without

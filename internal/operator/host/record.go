@@ -48,6 +48,8 @@ type record struct {
 	StartFailure string `json:"start_failure,omitempty"`
 	// ReplacedInstances is NodeStatus.ReplacedInstances.
 	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
+	// NextInstance is set while a Wipe replaces the labels of an available directory, whose parts may then have either instance.
+	NextInstance chain.InstanceID `json:"next_instance,omitzero"`
 	// ErasedKeys are those that a Wipe has deleted.
 	ErasedKeys []chain.ValidatorID `json:"erased_keys,omitempty"`
 	// Process is the most recently started process, which may have exited.
