@@ -38,6 +38,8 @@ type ReleaseSummary struct {
 	MissingHosts []string `json:"missing_hosts,omitempty"`
 	// DifferingHosts lists the hosts that have another binary under this name.
 	DifferingHosts []string `json:"differing_hosts,omitempty"`
+	// Incompatibility is the result of plan.CheckReadsChain.
+	Incompatibility error `json:"-"`
 }
 
 // SurveyReleases returns the hosts of the network with their descriptions, and the nodes that have
@@ -78,7 +80,7 @@ func (o *Observer) ListReleases(ctx context.Context) ([]ReleaseSummary, error) {
 	}
 	return collections.Map(slices.Sorted(maps.Keys(releases)), func(name string) ReleaseSummary {
 		common, failures := host.CheckRelease(descriptions, name)
-		summary := ReleaseSummary{Release: cmp.Or(common, releases[name]), NodeCount: len(plan.FilterByRelease(nodes, name))}
+		summary := ReleaseSummary{Release: cmp.Or(common, releases[name]), NodeCount: len(plan.FilterByRelease(nodes, name)), Incompatibility: plan.CheckReadsChain(descriptions, name)}
 		for _, address := range slices.Sorted(maps.Keys(failures)) {
 			if _, found := descriptions[address].FindRelease(name); found {
 				summary.DifferingHosts = append(summary.DifferingHosts, address)

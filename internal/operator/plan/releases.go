@@ -60,7 +60,10 @@ func (b ReleaseBindings) Update(descriptions map[string]host.Description, nodes 
 func (b ReleaseBindings) CheckNodes(descriptions map[string]host.Description, nodes []inventory.NodeStatus, release string) error {
 	failures := map[string]error{}
 	for _, node := range collections.Filter(nodes, CanBeStarted) {
-		if err := b.CheckHost(descriptions[node.Host], cmp.Or(release, node.Release)); err != nil {
+		name := cmp.Or(release, node.Release)
+		if err := CheckReadsChain(descriptions, name); err != nil {
+			return fmt.Errorf("%s needs --to-release: %w", node.Name, err)
+		} else if err := b.CheckHost(descriptions[node.Host], name); err != nil {
 			failures[node.Host] = err
 		}
 	}
@@ -90,16 +93,21 @@ func (h ReleaseHistory) IsRollback(source, target ReleaseID) bool {
 	return index >= 0 && !slices.Contains(h[:index], source)
 }
 
+// CheckReadsChain fails if some host has stored a block that the named release would quarantine.
+func CheckReadsChain(descriptions map[string]host.Description, name string) error {
+	for _, description := range descriptions {
+		if slices.Contains(description.IncompatibleReleases, name) {
+			return fmt.Errorf("release %q cannot read this chain, which has a transfer with a receiver's key: choose a later release than 4, or restore a backup that precedes that transfer", name)
+		}
+	}
+	return nil
+}
+
 // CheckPeerProtocol fails if a running node could not talk to one that runs target, or target could not
 // read the chain of a node. Once most running nodes have the peer protocol of target, the others are isolated anyway.
 func CheckPeerProtocol(target host.Release, descriptions map[string]host.Description, nodes []inventory.NodeStatus) error {
-	if err := target.CheckSupported(); err != nil {
+	if err := cmp.Or(target.CheckSupported(), CheckReadsChain(descriptions, target.Name)); err != nil {
 		return err
-	}
-	for _, description := range descriptions {
-		if slices.Contains(description.IncompatibleReleases, target.Name) {
-			return fmt.Errorf("release %q cannot read this chain, which has a transfer with a receiver's key: choose a later release than 4, or restore a backup that precedes that transfer", target.Name)
-		}
 	}
 	runningNodes := collections.Filter(nodes, func(node inventory.NodeStatus) bool { return node.PID != 0 })
 	isEstablished := 2*len(collections.Filter(runningNodes, func(node inventory.NodeStatus) bool {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -90,7 +91,7 @@ func chooseRelease(name string, releases []observe.ReleaseSummary, hasUnknownNod
 	if len(chosen.DifferingHosts) > 0 {
 		return host.Release{}, fmt.Errorf("host %s has another binary as release %q: see 'snownet release list'", inventory.FormatNames(chosen.DifferingHosts), chosen.Name)
 	}
-	return chosen.Release, chosen.CheckSupported()
+	return chosen.Release, cmp.Or(chosen.CheckSupported(), chosen.Incompatibility)
 }
 
 // listNodesToMove returns the nodes that must run trusted. A release with another peer protocol could not

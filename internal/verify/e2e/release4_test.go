@@ -271,7 +271,7 @@ func TestPaymentIsRepeatedWithOrWithoutItsReceiverKey(t *testing.T) {
 	require.EqualValues(t, 3, n.getBalance(index))
 }
 
-func TestUpRefusesAStoppedRelease4NodeAfterATransferWithAReceiverKey(t *testing.T) {
+func TestUpAndRecoverRefuseRelease4AfterATransferWithAReceiverKey(t *testing.T) {
 	const index = 10
 	n := newRelease4Network(t)
 	n.runCommand("up --nodes 5 --accounts %d --eviction-timeout 3s %s", index, shortSchedule)
@@ -282,12 +282,10 @@ func TestUpRefusesAStoppedRelease4NodeAfterATransferWithAReceiverKey(t *testing.
 	n.runCommand("fault kill n4")
 	// The chain accepts this once it no longer counts n4 and its release.
 	n.runCommand("transfer --from 1 --to %d --to-key %s --amount 7 --timeout 170s", index, key)
-	up := n.startCommand("up --timeout 10s")
-	var violation error
-	if up.waitForExit() != 0 && !strings.Contains(up.stderr.String(), "cannot read this chain") {
-		violation = fmt.Errorf("up neither succeeded nor refused the release of n4: %s", up.formatOutput())
-	}
-	knownissue.ExpectFailure(t, "up-starts-release-4-after-receiver-keys", violation)
+	n.startCommand("up").expectExit(1, "n4 needs --to-release")
+	n.startCommand("recover --force --yes --release previous").expectExit(1, "cannot read this chain")
+	n.runCommand("restart n4 --to-release default")
+	require.EqualValues(t, 7, n.getBalance(index))
 }
 
 func TestNetworkOfRelease4KeepsVerifyAllAndRollsBackFromShared(t *testing.T) {
