@@ -39,7 +39,7 @@ type rollout struct {
 // begins when the network can spare it, and ends when its nodes vote and serve. Large ones overlap
 // instead: the next is prepared meanwhile, and takes the room that the earlier nodes have left. Nodes that do not vote go first.
 // With a release, each batch must also accept new blocks, or the error matches
-// ErrDiverged, ErrDisagreement or ErrNoProgress. Only a rollback continues through a disagreement.
+// ErrDiverged, ErrDisagreement, ErrCrashed or ErrNoProgress. Only a rollback continues through a disagreement.
 //
 // While it moves the whole network to a release, or all nodes off one, new nodes get the release too,
 // and it ends only when no member is left behind.

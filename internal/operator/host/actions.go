@@ -204,6 +204,8 @@ func (l *Local) startNode(ctx context.Context, current *record, request ActionRe
 	}
 	if request.Action == "" {
 		command.Environment = append(command.Environment, nodeconfig.AutomaticStartVariable+"=1")
+	} else {
+		current.LastCrash = ""
 	}
 	current.ReleaseStartedAtUnixMs = cmp.Or(current.ReleaseStartedAtUnixMs, time.Now().UnixMilli())
 	current.createRunMarker()

@@ -242,6 +242,8 @@ type NodeStatus struct {
 	WasStarted bool `json:"was_started"`
 	// ReleaseStartedAtUnixMs is the time since which the node has run only Release, or 0 if that is unknown.
 	ReleaseStartedAtUnixMs int64 `json:"release_started_at_unix_ms,omitempty"`
+	// LastCrash is the reason of the last exit with an error after which the host restarted the node. A command's start clears it.
+	LastCrash string `json:"last_crash,omitempty"`
 	// Disk classifies the data directory. It is zero while the node runs.
 	Disk label.Classification `json:"disk,omitzero"`
 	// ReplacedInstances were replaced without being erased, and so may be intact. Zero stands for an unlabeled one.

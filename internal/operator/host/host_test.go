@@ -135,6 +135,27 @@ func TestSuperviseRestoresOnlyNodesThatShouldRun(t *testing.T) {
 	}
 }
 
+func TestCrashIsReportedUntilACommandStartsTheNode(t *testing.T) {
+	local := newInstalledHost(t, Options{})
+	_, err := createNodes(t, local, "n0")
+	require.NoError(t, err)
+	applyAction(t, local, Start, "n0")
+	restartAfterExit := func(output string) NodeStatus {
+		require.NoError(t, syscall.Kill(waitForStatus(t, local, "n0", hasDetail).PID, syscall.SIGKILL))
+		waitForStatus(t, local, "n0", func(status NodeStatus) bool { return status.PID == 0 })
+		current, err := local.readRecord("n0")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(current.getPath(outputFileName), []byte(output), 0o600))
+		require.True(t, local.restoreNode(t.Context(), "n0", slog.New(slog.DiscardHandler)))
+		return waitForStatus(t, local, "n0", hasDetail)
+	}
+	require.Empty(t, restartAfterExit("").LastCrash)
+	require.Equal(t, "exited: panic: planted", restartAfterExit("panic: planted\n").LastCrash)
+	applyAction(t, local, Kill, "n0")
+	applyAction(t, local, Start, "n0")
+	require.Empty(t, waitForStatus(t, local, "n0", hasDetail).LastCrash)
+}
+
 func TestPortsOfStoppedNodesAreNotReused(t *testing.T) {
 	probe, err := createNodes(t, newInstalledHost(t, Options{}), "n0")
 	require.NoError(t, err)

@@ -46,6 +46,8 @@ type record struct {
 	ReleaseSHA256 chain.Hash `json:"release_sha256,omitzero"`
 	// StartFailure says why the last start failed, if it did.
 	StartFailure string `json:"start_failure,omitempty"`
+	// LastCrash is the reason of the last exit with an error that Supervise has found since a command started the node.
+	LastCrash string `json:"last_crash,omitempty"`
 	// ReplacedInstances is NodeStatus.ReplacedInstances.
 	ReplacedInstances []chain.InstanceID `json:"replaced_instances,omitempty"`
 	// NextInstance is set while a Wipe replaces the labels of an available directory, whose parts may then have either instance.

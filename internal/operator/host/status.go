@@ -87,7 +87,7 @@ func (l *Local) recheckExit(ctx context.Context, status *NodeStatus) {
 
 func (l *Local) inspectNode(ctx context.Context, current *record, probeTimeout time.Duration) NodeStatus {
 	status := NodeStatus{NodeInfo: current.NodeInfo, WasStarted: current.wasStarted(), Draining: current.Draining, Cuts: current.Cuts}
-	status.ReleaseStartedAtUnixMs, status.ReplacedInstances = current.ReleaseStartedAtUnixMs, current.ReplacedInstances
+	status.ReleaseStartedAtUnixMs, status.ReplacedInstances, status.LastCrash = current.ReleaseStartedAtUnixMs, current.ReplacedInstances, current.LastCrash
 	for _, fault := range current.LinkFaults {
 		status.LinkFaults = append(status.LinkFaults, fault.String())
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -55,7 +56,10 @@ func (l *Local) restoreNode(ctx context.Context, name string, logger *slog.Logge
 		if attempted = needsStart(current) && !current.applyStopMarker(); !attempted {
 			return nil
 		}
-		_, reason := current.explainExit()
+		cause, reason := current.explainExit()
+		if cause == inventory.ExitedWithError {
+			current.LastCrash = reason
+		}
 		logger.Warn("starting a node that should run", "node", name, "reason", reason)
 		err := l.startNode(ctx, current, ActionRequest{})
 		if errors.Is(err, ErrObsoleteRelease) || errors.Is(err, errReplacedBinary) || errors.Is(err, errTLSIsDropped) { // Only an operator can resolve it, so the status must show it.

@@ -126,6 +126,8 @@ type NodeStatus struct {
 
 	// StopCause is what code decides on. Reason is only for people.
 	StopCause StopCause `json:"-"`
+	// LastCrash is the reason of the last exit with an error since a command started the node, or "".
+	LastCrash string `json:"-"`
 	// IsUnwritable means that the node's host can store no instruction for it. Only a drain finds that out.
 	IsUnwritable bool `json:"-"`
 	// InEarlierEpoch means that a recovery may have dropped the node's blocks. MarkEarlierEpochs sets it.

@@ -254,7 +254,10 @@ func mergeHostReports(environment process.Environment, entries []spec.NodeEntry,
 func mergeHostReport(s *inventory.NodeStatus, report host.NodeStatus) {
 	s.PID, s.Reason, s.Release, s.Paused, s.Cuts, s.Detail = report.PID, report.Reason, report.Release, report.Paused, report.Cuts, report.Detail
 	s.LinkFaults, s.DeletionAnnounced, s.WasStarted = report.LinkFaults, report.DeletionAnnounced, report.WasStarted
-	s.ReleaseStartedAtUnixMs, s.StopCause = report.ReleaseStartedAtUnixMs, report.StopCause
+	s.ReleaseStartedAtUnixMs, s.StopCause, s.LastCrash = report.ReleaseStartedAtUnixMs, report.StopCause, report.LastCrash
+	if report.StopCause == inventory.ExitedWithError {
+		s.LastCrash = report.Reason
+	}
 	// An operator with another directory may have promoted or drained the node, and a restore of its host may have undone a promotion.
 	if s.Archive = report.Archive || s.Archive && (report.Detail == nil || report.Detail.Archive); report.Draining && s.State == inventory.Active {
 		s.State = inventory.Draining

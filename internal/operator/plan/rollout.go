@@ -42,6 +42,7 @@ var (
 	ErrDiverged     = errors.New("the rollout stopped, because nodes diverged")
 	ErrDisagreement = errors.New("the rollout stopped, because the releases disagree")
 	ErrNoProgress   = errors.New("the rollout stopped, because its nodes accept no new blocks")
+	ErrCrashed      = errors.New("the rollout stopped, because a node crashed")
 )
 
 // RestartOptions describe a rolling restart, upgrade or rollback.
@@ -293,7 +294,7 @@ func (r *Rollout) ListUnprovenNodes(current inventory.Inventory, batch []string)
 }
 
 // CheckAgreement is CheckDivergence. Unless the rollout is a rollback, it also fails if its release
-// disagrees with another, proposes blocks that another rejects, or has outvoted nodes that it would go on to move.
+// disagrees with another, crashes, proposes blocks that another rejects, or has outvoted nodes that it would go on to move.
 func (r *Rollout) CheckAgreement(current inventory.Inventory) error {
 	if err := r.CheckDivergence(current.Nodes); err != nil || r.Release == "" || r.IsRollback {
 		return err
@@ -302,7 +303,7 @@ func (r *Rollout) CheckAgreement(current inventory.Inventory) error {
 	if current.IsHaltedByDisagreement() || slices.ContainsFunc(upgraded, HasDisagreement) {
 		return NewDisagreementError(current, r.Release)
 	}
-	if err := r.CheckProposals(current); err != nil {
+	if err := cmp.Or(r.CheckProposals(current), r.checkCrashes(upgraded)); err != nil {
 		return err
 	}
 	outvoted := current.Filter(func(status inventory.NodeStatus) bool {
@@ -310,6 +311,16 @@ func (r *Rollout) CheckAgreement(current inventory.Inventory) error {
 	})
 	if _, rosterSize := current.GetHead(); len(outvoted) > 0 && current.IsQuorum(len(collections.Filter(upgraded, inventory.NodeStatus.IsPresent)), rosterSize) {
 		return fmt.Errorf("%w from a quorum on release %s, which may be the faulty one. If it is correct, restart them by name%s", ErrDiverged, r.Release, inventory.DescribeOutliers(outvoted))
+	}
+	return nil
+}
+
+// checkCrashes fails if a node that the rollout has restarted, in any batch, has exited with an error since.
+func (r *Rollout) checkCrashes(upgraded []inventory.NodeStatus) error {
+	for _, status := range upgraded {
+		if r.IsDone[status.Name] && status.LastCrash != "" && !r.Force {
+			return fmt.Errorf("%w: %s %s. If release %s is the cause, roll back with 'snownet restart --release %[4]s --to-release PREVIOUS'", ErrCrashed, status.Name, status.LastCrash, r.Release)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,21 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/operator/inventory"
+)
+
+func TestRolloutStopsForACrashInAnEarlierBatch(t *testing.T) {
+	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: 1, Health: client.HealthServing, Release: "next", LastCrash: "exited: panic: planted"}
+	current := inventory.Inventory{Nodes: []inventory.NodeStatus{status}}
+	rollout := Rollout{RestartOptions: RestartOptions{Release: "next"}}
+	require.NoError(t, rollout.CheckAgreement(current))
+	rollout.IsDone = map[string]bool{"n0": true}
+	require.ErrorIs(t, rollout.CheckAgreement(current), ErrCrashed)
+	rollout.IsRollback = true
+	require.NoError(t, rollout.CheckAgreement(current))
+}
