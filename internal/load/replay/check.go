@@ -59,10 +59,11 @@ func (t *tracker) checkGroup(group *rowGroup) {
 }
 
 // hasLostNonce reports whether a transfer from outside the trace took the nonce of a group whose rows
-// have all ended. Only a group's first row can be expected to be accepted.
+// have all ended. Only a group's first row can be expected to use it.
 func (t *tracker) hasLostNonce(group *rowGroup) bool {
 	first := group.first
-	if first.Expected.Outcome != results.ExpectAccepted || first.Reason != client.ReasonNonceConflict && first.Reason != client.ReasonNonceExpired {
+	usesNonce := first.Expected.Outcome == results.ExpectAccepted || first.Expected.Outcome == results.ExpectInsufficientFunds
+	if !usesNonce || first.Reason != client.ReasonNonceConflict && first.Reason != client.ReasonNonceExpired {
 		return false
 	} else if winner, _, err := chain.ParseID(first.WinnerID, t.genesisHash); err == nil {
 		// In a resumed run, a later row may have won that is not in flight yet.

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -54,7 +55,8 @@ func TestLoadWaitsForAnotherOperatorsTransfer(t *testing.T) {
 
 func TestConflictGroupLosesItsNonceOnlyToAnotherClient(t *testing.T) {
 	t.Parallel()
-	for winningReceiver, expectedCount := range map[uint32]uint64{2: 0, 3: 0, 4: 1} {
+	for _, testCase := range []struct{ winningReceiver, amount, expectedCount uint32 }{{2, 10, 0}, {3, 10, 0}, {4, 10, 1}, {2, 1000, 0}, {4, 1000, 1}} {
+		winningReceiver, expectedCount := testCase.winningReceiver, uint64(testCase.expectedCount)
 		network := startFakeNetwork(t, 1, 8, 100)
 		network.setStalled(true)
 		go func() {
@@ -67,7 +69,7 @@ func TestConflictGroupLosesItsNonceOnlyToAnotherClient(t *testing.T) {
 			network.uses[winner.NonceKey()] = chain.NonceUse{Payment: winner.Payment, Height: network.height + 1, Outcome: outcomes[0]}
 			network.isStalled = false
 		}()
-		summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, "time_ms,from,to,amount,nonce\n0,1,2,10,0\n0,1,3,10,0\n")})
+		summary, _ := network.runLoad(t.Context(), Options{TracePath: writeTrace(t, fmt.Sprintf("time_ms,from,to,amount,nonce\n0,1,2,%d,0\n0,1,3,%[1]d,0\n", testCase.amount))})
 		require.Equal(t, expectedCount, summary.LostNonces, "the winner pays account %d", winningReceiver)
 		require.Equal(t, expectedCount > 0, summary.Check() != nil)
 	}
