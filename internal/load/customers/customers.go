@@ -41,8 +41,10 @@ var ErrEncoding = errors.New("the text is not UTF-8")
 var (
 	// roundedNumberPattern matches what a spreadsheet leaves of a long account number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
-	addressPattern       = regexp.MustCompile(`^0[xX][0-9a-fA-F]{40}$`)
-	paddedBankPattern    = regexp.MustCompile(`^0+(\d+/[0-9A-F]{9})$`)
+	// lostNamePattern matches the result of a failed formula, and a name of which a code page has no character.
+	lostNamePattern   = regexp.MustCompile(`^(#(N/A|NV|NULL!|DIV/0!|VALUE!|WERT!|REF!|BEZUG!|NAME\?|NUM!|ERROR!)|\?[? ]*\?)$`)
+	addressPattern    = regexp.MustCompile(`^0[xX][0-9a-fA-F]{40}$`)
+	paddedBankPattern = regexp.MustCompile(`^0+(\d+/[0-9A-F]{9})$`)
 )
 
 // Mapping is not safe for concurrent use. The zero value is empty.
@@ -63,7 +65,7 @@ type Mapping struct {
 	// AccountCount, unless 0, bounds the accounts of new customers, who also avoid ClientAccounts.
 	AccountCount   int            `json:"-"`
 	ClientAccounts accountset.Set `json:"-"`
-	// IsTaken, unless nil, reports the accounts with an opening balance or a key of their own, which new customers avoid too.
+	// IsTaken, unless nil, reports the accounts with money or a key of their own, which new customers avoid too.
 	IsTaken func(account uint32) (bool, error) `json:"-"`
 	// Path is the mapping's file, for messages.
 	Path string `json:"-"`
@@ -198,6 +200,8 @@ func (m *Mapping) AddCustomer(name string) (uint32, error) {
 		return 0, ErrEncoding
 	} else if roundedNumberPattern.MatchString(name) {
 		return 0, errors.New("a spreadsheet has rounded this account number, so it may stand for several customers; export the column as text")
+	} else if lostNamePattern.MatchString(name) {
+		return 0, errors.New("a spreadsheet has replaced this name, so it may stand for several customers; correct its formula, or save the file as CSV UTF-8")
 	}
 	if account, exists := m.findNormalized(name); exists || err != nil {
 		return account, err

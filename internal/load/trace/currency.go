@@ -26,8 +26,8 @@ var (
 		"R": "BRL", "RD": "DOP", "RMB": "CNY CNH", "S": "SGD", "SG": "SGD", "SI": "SBD", "TT": "TTD", "TW": "TWD", "U": "UYU", "UK": "GBP", "US": "USD",
 		"WS": "WST", "Z": "ZWD ZWL",
 	}
-	// multiplierCodes look like currency codes, but stand for thousands, millions or billions.
-	multiplierCodes = strings.Fields("BIO BLN MIL MIO MLD MLN MRD TSD TYS")
+	// multiplierCodes look like currency codes, but stand for cents, thousands, millions or billions.
+	multiplierCodes = strings.Fields("BIL BIO BLN CTS MIL MIO MLD MLN MRD THS TSD TYS")
 	// codeAliases maps customary abbreviations to their ISO 4217 codes.
 	codeAliases = map[string]string{"CDN": "CAD", "NIS": "ILS", "NTD": "TWD", "RMB": "CNY", "SFR": "CHF", "STG": "GBP", "UKP": "GBP"}
 	// minorUnitCodes name a hundredth of the currency whose code differs only in letter case: GBp is pence.
@@ -94,11 +94,16 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 // These match a currency's sign, with its letters, anywhere in a header, and three letters as its last word.
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
+// headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000.
+var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|\p{Sc}(K|MM?|BN)|(thousand|million|billion)s?|tsd|mio|mrd|000s?)($|[\W_])`)
+
 // readHeaderCurrency returns the ISO 4217 code or else the symbol in the header of amountColumn, as in "Amount (€)".
-// A symbol such as ¢ is an error, unless isScaled.
+// A multiplier is an error. So is a symbol such as ¢, unless isScaled.
 func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) (code, symbol string, err error) {
 	header := table.GetHeader(amountColumn)
 	switch match, label := headerCodePattern.FindStringSubmatch(header), headerSymbolPattern.FindString(header); {
+	case headerMultiplierPattern.MatchString(header):
+		err = table.WrapError(amountColumn, errors.New("the header names a multiplier; convert the amounts, and remove it from the header"))
 	case match != nil && slices.Contains(minorUnitCodes, match[1]):
 		code = match[1]
 	case match != nil && isCurrencyCode(match[1]):

@@ -106,6 +106,9 @@ func TestUncertainValuesAreRefused(t *testing.T) {
 		"name,balance,note\na,1,234.50,\n":                                      `may be "1,234.50"`,
 		"from;to;amount\na;b;1,5 T€\n":                                          "multiplier",
 		"from;to;amount\na;b;1,5 MIO\n":                                         "multiplier",
+		"from,to,amount\na,b,50 CTS\n":                                          "minor unit",
+		"from,to,amount\n??,b,5\n":                                              "replaced this name",
+		"from,to,amount\na,#N/A,5\n":                                            "replaced this name",
 		"from,to,amount\na,b,50¢\n":                                             "minor unit",
 		"from,to,amount\n4.00123E+11,b,5.00\n":                                  "rounded this account number",
 		"name;balance\n4,00123E+11;5,00\n":                                      "rounded this account number",
@@ -373,5 +376,19 @@ func TestOutputCannotReplaceTheMapping(t *testing.T) {
 		stored, err := customers.Read(directory)
 		require.NoError(t, err)
 		require.Equal(t, []string{"a", "b"}, stored.Names)
+	}
+}
+
+func TestHeaderWithAMultiplierIsRefused(t *testing.T) {
+	for header, isRefused := range map[string]bool{
+		"Amount (T€)": true, "amount ($M)": true, "Betrag in TEUR": true, "amount_thousands": true, "Amount ('000)": true,
+		"Amount (€)": false, "AMT$": false, "Amount (MX$)": false, "amount_2000": false, "net_eur": false,
+	} {
+		_, _, err := importExport(t, "from,to,"+header+"\na,b,5\n", ImportOptions{AmountColumn: header})
+		if isRefused {
+			assert.ErrorContains(t, err, "names a multiplier", header)
+		} else {
+			assert.NoError(t, err, header)
+		}
 	}
 }
