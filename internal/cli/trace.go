@@ -99,7 +99,7 @@ PaySim, IBM AML and Ethereum ETL files are recognized by their headers.`,
 				if err := limitNewCustomers(network, mapping); err != nil {
 					return err
 				} else if mapping.AccountCount > 0 {
-					excludeReplacedAccounts(ctx, network, mapping)
+					excludeUsedAccounts(ctx, network, mapping)
 				}
 				summary, err := trace.Import(ctx, options, mapping)
 				if err == nil && mapping.AccountCount > 0 {
@@ -128,36 +128,50 @@ func limitNewCustomers(network *apply.Executor, mapping *customers.Mapping) (err
 		return err
 	}
 	mapping.AccountCount = len(balances)
-	hasOwnBalances := slices.ContainsFunc(balances, func(balance uint64) bool { return balance != balances[0] })
-	if hasOwnBalances && (len(mapping.Names) == 0 || mapping.LacksOpeningNames) {
+	isIndividual := hasOwnBalances(balances)
+	if isIndividual && (len(mapping.Names) == 0 || mapping.LacksOpeningNames) {
 		return fmt.Errorf("the network has opening balances for customers, but %s lacks their names; "+
 			"run `snownet up --balances FILE` with the columns account,balance,name, copy the other operator's %s, or pass another --dir", mapping.Path, customers.FileName)
 	}
 	mapping.IsTaken = func(account uint32) (bool, error) {
-		return hasOwnBalances && int(account) < len(balances) && balances[account] > 0, nil
+		return isIndividual && int(account) < len(balances) && balances[account] > 0, nil
 	}
 	return nil
 }
 
-// excludeReplacedAccounts extends mapping.IsTaken by the accounts whose keys were replaced. It asks the network only for a new customer.
-func excludeReplacedAccounts(ctx context.Context, network *apply.Executor, mapping *customers.Mapping) {
-	listReplacedAccounts := sync.OnceValues(func() (accountset.Set, error) {
+// excludeUsedAccounts extends mapping.IsTaken by the accounts whose keys were replaced. If customers have their own
+// opening balances, it also adds those that have been funded since. It asks the network only for a new customer.
+func excludeUsedAccounts(ctx context.Context, network *apply.Executor, mapping *customers.Mapping) {
+	listUsedAccounts := sync.OnceValues(func() (accountset.Set, error) {
 		ledger, err := ledgerclient.New(network)
 		if err != nil {
 			return nil, err
 		}
-		return ledger.ListReplacedAccounts(ctx)
-	})
-	isFunded := mapping.IsTaken
-	mapping.IsTaken = func(account uint32) (bool, error) {
-		replaced, err := listReplacedAccounts()
+		replaced, err := ledger.ListReplacedAccounts(ctx)
 		if err != nil {
-			return false, fmt.Errorf("a new customer needs an account whose key was never replaced, which only a running network can tell: %w", err)
-		} else if replaced.Contains(account) {
+			return nil, err
+		}
+		openingBalances, err := network.GetOpeningBalances()
+		if err != nil || !hasOwnBalances(openingBalances) || len(mapping.Names) >= mapping.AccountCount {
+			return replaced, err
+		}
+		funded, err := ledger.ListFundedAccounts(ctx, accountset.Range{First: uint32(len(mapping.Names)), Last: uint32(mapping.AccountCount - 1)})
+		return replaced.Union(funded), err
+	})
+	hasOpeningBalance := mapping.IsTaken
+	mapping.IsTaken = func(account uint32) (bool, error) {
+		used, err := listUsedAccounts()
+		if err != nil {
+			return false, fmt.Errorf("a new customer needs an unused account, which only a running network can tell: %w", err)
+		} else if used.Contains(account) {
 			return true, nil
 		}
-		return isFunded(account)
+		return hasOpeningBalance(account)
 	}
+}
+
+func hasOwnBalances(openingBalances []uint64) bool {
+	return slices.ContainsFunc(openingBalances, func(balance uint64) bool { return balance != openingBalances[0] })
 }
 
 // exchangeCustomerAccounts keeps the generated load of every operator off named, and this directory's off theirs.

@@ -263,6 +263,22 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 	return table, pages.Wait()
 }
 
+// ListFundedAccounts returns those of accounts that hold money. It needs a node that reaches a quorum.
+func (c *Client) ListFundedAccounts(ctx context.Context, accounts accountset.Range) (accountset.Set, error) {
+	reader, err := c.openReader(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	table, err := reader.ReadAccounts(ctx, accountset.Set{accounts})
+	return accountset.Collect(func(yield func(uint32) bool) {
+		for account, balance := range table.Balances {
+			if balance > 0 && !yield(uint32(account)) {
+				return
+			}
+		}
+	}), err
+}
+
 // ReadBalancesAt returns the balances of accounts at one height, indexed by account, and that height:
 // the given one, or the accepted height if that is 0. It undoes the later blocks, which a node must store,
 // and fails if one of them accepts a transfer under a rule version above chain.Rules2.

@@ -70,3 +70,16 @@ func TestDailyExportsReplayInOrderAndReconcile(t *testing.T) {
 	require.InDelta(t, explanation.AnsweredUnixMs, byID.Block.TimeUnixMs, float64(waitTimeout.Milliseconds()))
 	require.Equal(t, client.StatusAccepted, string(byID.Status))
 }
+
+func TestNewCustomerGetsNoAccountThatATransferHasFunded(t *testing.T) {
+	t.Parallel()
+	n, directory := newNetwork(t), t.TempDir()
+	balancesPath, exportPath := filepath.Join(directory, "opening.csv"), filepath.Join(directory, "day.csv")
+	require.NoError(t, os.WriteFile(balancesPath, []byte("name,balance\nAlice,100.00\nBob,50.00\n"), 0o600))
+	require.NoError(t, os.WriteFile(exportPath, []byte("from,to,amount\nAlice,Carol,2.00\n"), 0o600))
+	n.runCommand("up --nodes 1 --accounts 10 --balances %s", balancesPath)
+	n.runCommand("transfer --from 1 --to 2 --amount 250")
+	n.runCommand("trace import %s", exportPath)
+	n.runCommand("transfer --from Alice --to Carol --amount 7")
+	require.EqualValues(t, []uint64{250, 7}, []uint64{n.getBalance(2), n.getBalance(3)})
+}
