@@ -188,8 +188,9 @@ func addToRun(run *index.Run, payload []byte) error {
 	return err
 }
 
-// planRun returns the start of the highest range of checked heights outside indexed. The newest heights wait until they fill a run.
-// A staged History, which has no validator's memory limit, adds a backlog in longer runs, since those need fewer compactions.
+// planRun returns the start of the highest range of checked heights outside indexed. The newest heights wait until they fill a run,
+// unless they have a stub, which only the index makes searchable. A staged History, which has no validator's memory limit, adds a backlog
+// in longer runs, since those need fewer compactions.
 func (h *History) planRun(indexed []interval.Range) (heights interval.Range, isDue bool) {
 	newestHeight, runBytes, factor := h.GetNewestRange().Last, min(maxRunBytes, h.segmentBytes), 1
 	if h.isStaged {
@@ -202,7 +203,8 @@ func (h *History) planRun(indexed []interval.Range) (heights interval.Range, isD
 			heights.Last++
 			size += h.sumPayloadSizes(interval.Range{First: heights.Last, Last: heights.Last})
 		}
-		if size >= runBytes || heights.Last+1-heights.First >= maxRunBlocks || heights.Last < newestHeight {
+		hasStub := len(interval.Intersect([]interval.Range{heights}, h.ListStubRanges())) > 0
+		if size >= runBytes || heights.Last+1-heights.First >= maxRunBlocks || heights.Last < newestHeight || hasStub {
 			return heights, true
 		}
 	}

@@ -432,3 +432,17 @@ func TestToolsReadTheStubsOfAStoppedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAdoptedObjectsAreIndexedBeforeTheyFillARun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blocks, directory := extendPaymentChain(1, nil, tieredHeight), t.TempDir()
+		newTieredArchive(t, blocks, 1, true, directory).runUpdates(time.Second)
+		added := newTieredArchive(t, blocks, tieredHeight-12, true)
+		added.restart(func() {
+			added.options.Stores.URLs, added.options.MarksNewStores, added.options.RetentionBytes = []string{"file://" + directory}, false, 1<<30
+		})
+		added.runUpdates(2 * time.Second)
+		require.NotEmpty(t, added.ListStubRanges())
+		added.requireWhole()
+	})
+}
