@@ -55,7 +55,6 @@ type Client struct {
 	// digests has the digests of accepted blocks, by block ID.
 	digests       collections.GenerationalMap[chain.Hash, chain.Hash]
 	throttle      lookupThrottle
-	bypasses      bypassBudget
 	runLookupTurn TurnRunner
 	holderSearch  holderSearch
 	history       *history.History
@@ -193,7 +192,7 @@ func askAny[Reply any](ctx context.Context, c *Client, peers []chain.ValidatorID
 			}
 			return reply, err
 		})
-		if peers = busyPeers; err == nil || len(peers) == 0 || time.Now().After(deadline) || !clock.Sleep(ctx, busyRetryInterval/2+rand.N(busyRetryInterval)) {
+		if peers = busyPeers; err == nil || len(peers) == 0 || time.Now().After(deadline) || hasCallerEnded(ctx) || !clock.Sleep(ctx, busyRetryInterval/2+rand.N(busyRetryInterval)) {
 			return reply, err
 		}
 	}

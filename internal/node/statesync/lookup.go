@@ -98,32 +98,54 @@ func (c *Client) findCachedReport(key chain.NonceKey) (report NonceReport, isCac
 }
 
 // askPeersForUse is one attempt of FindNonceUse. It returns p2p.ErrBusy if a peer that was over its budget may have the use.
-// The attempt lasts until its slowest call ends, so it retries busy peers meanwhile: a silent peer must not delay them.
-func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (merged NonceReport, err error) {
+func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey) (NonceReport, error) {
+	if report, isCached := c.findCachedReport(key); isCached { // Another look-up may have fetched it during the wait.
+		return report, nil
+	}
+	attempt, sample := &lookupAttempt{client: c, key: key, unsearched: unsearched}, c.getLookupSample()
+	busyErr := attempt.askPeers(ctx, sample.peers, sample.archives, func() bool { return false })
+	if attempt.merged.Use == nil && (busyErr == nil || attempt.checkComplete() == nil) {
+		busyErr = attempt.askHolders(ctx)
+	}
+	if attempt.merged.Use != nil {
+		return attempt.merged, nil
+	}
+	return attempt.merged, cmp.Or(busyErr, attempt.unverifiedErr, attempt.checkComplete())
+}
+
+// lookupAttempt is the state of one call of askPeersForUse.
+type lookupAttempt struct {
+	client     *Client
+	key        chain.NonceKey
+	unsearched []interval.Range
+	// merged is the report that has the use, or else has the heights that all reports have searched.
+	merged        NonceReport
+	unverifiedErr error
+}
+
+func (a *lookupAttempt) listRemainingHeights() []interval.Range {
+	return interval.Subtract(a.unsearched, a.merged.Searched)
+}
+
+func (a *lookupAttempt) checkComplete() error {
+	return a.client.GetChainView().checkDiscarded(a.listRemainingHeights())
+}
+
+// askPeers extends a.merged by the reports of peers, until one has the use or isSufficient holds. It returns the error of a peer that
+// is still busy once all other calls have ended. It retries busy peers meanwhile: a silent peer must not delay them.
+func (a *lookupAttempt) askPeers(ctx context.Context, peers, archives []chain.ValidatorID, isSufficient func() bool) (busyErr error) {
 	type result struct {
 		peer      chain.ValidatorID
 		report    NonceReport
 		err       error
 		startedAt time.Time
 	}
-	if report, isCached := c.findCachedReport(key); isCached { // Another look-up may have fetched it during the wait.
-		return report, nil
-	}
-	var unverifiedErr, busyErr error
-	sample := c.getLookupSample()
-	peers, staggerTime := c.sortIDsFailedLast(sample.peers), c.getLookupStagger()
-	isArchive := func(peer chain.ValidatorID) bool { return slices.Contains(sample.archives, peer) }
+	c := a.client
+	peers, staggerTime := c.sortIDsFailedLast(peers), c.getLookupStagger()
 	// An archive is pending until it has answered or failed, so a busy one remains so.
-	pendingArchiveCount, isBypassing := len(sample.archives), false
-	findNextIndex := func() int {
-		if len(peers) == 0 {
-			return -1
-		} else if pendingArchiveCount == 0 || isArchive(peers[0]) {
-			return 0
-		} else if isBypassing = isBypassing || c.bypasses.tryTakeBypass(); isBypassing {
-			return 0
-		}
-		return slices.IndexFunc(peers, isArchive)
+	pendingArchiveCount := len(archives)
+	mayAsk := func(peer chain.ValidatorID) bool {
+		return pendingArchiveCount == 0 || slices.Contains(archives, peer) || c.getLookupWindow(peer).tryBypassArchives(a.listRemainingHeights())
 	}
 	results := make(chan result, len(peers))
 	openCalls := 0
@@ -135,7 +157,10 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 	}()
 	askPeer := func(peer chain.ValidatorID) {
 		startedAt := time.Now()
-		report, err := c.fetchNonceReport(ctx, peer, key)
+		report, err := c.fetchNonceReport(ctx, peer, a.key)
+		if err == nil {
+			c.getLookupWindow(peer).setSearched(report.Searched)
+		}
 		if err != nil && !errors.Is(err, p2p.ErrBusy) && (ctx.Err() == nil || time.Since(startedAt) > staggerTime) {
 			c.recordFailure(peer)
 		} else if err == nil && report.Use != nil {
@@ -153,7 +178,7 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 	}
 
 	for {
-		if index := findNextIndex(); index >= 0 {
+		if index := slices.IndexFunc(peers, mayAsk); index >= 0 {
 			go askPeer(peers[index])
 			peers, openCalls = slices.Delete(peers, index, index+1), openCalls+1
 		} else if openCalls == 0 {
@@ -170,41 +195,38 @@ func (c *Client) askPeersForUse(ctx context.Context, unsearched []interval.Range
 				refusals, openCalls = refusals[1:], openCalls+1
 			}
 		case reply := <-results:
-			if isArchive(reply.peer) && !errors.Is(reply.err, p2p.ErrBusy) {
+			if slices.Contains(archives, reply.peer) && !errors.Is(reply.err, p2p.ErrBusy) {
 				pendingArchiveCount--
 			}
 			switch openCalls--; {
 			case errors.Is(reply.err, p2p.ErrBusy):
-				busyErr, refusals = reply.err, append(refusals, reply)
+				refusals = append(refusals, reply)
 			case errors.Is(reply.err, errUnverifiedReport):
-				unverifiedErr = reply.err
+				a.unverifiedErr = reply.err
 			case reply.err != nil:
 			case reply.report.Use != nil:
-				if !isArchive(reply.peer) {
-					c.bypasses.recordUse()
-				}
-				return reply.report, nil
+				a.merged = reply.report
+				return nil
 			default:
-				merged.Searched = interval.Merge(merged.Searched, reply.report.Searched)
+				if a.merged.Searched = interval.Merge(a.merged.Searched, reply.report.Searched); isSufficient() {
+					return nil
+				}
 			}
 		}
 	}
-	if busyErr != nil && c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)) != nil {
-		return merged, busyErr
+	if len(refusals) > 0 {
+		return refusals[0].err
 	}
-	if merged, err = c.askHoldersForUse(ctx, unsearched, key, merged); merged.Use != nil || errors.Is(err, p2p.ErrBusy) {
-		return merged, err
-	}
-	return merged, cmp.Or(unverifiedErr, c.GetChainView().checkDiscarded(interval.Subtract(unsearched, merged.Searched)))
+	return nil
 }
 
-// askHoldersForUse extends merged by the reports of holders of the heights of unsearched that it lacks, highest first.
-func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Range, key chain.NonceKey, merged NonceReport) (NonceReport, error) {
-	startedAt := time.Now()
+// askHolders is askPeers for the holders of the remaining heights, highest first.
+func (a *lookupAttempt) askHolders(ctx context.Context) (busyErr error) {
+	c, startedAt := a.client, time.Now()
 	for notBefore := startedAt.Add(-lookupSampleLifetime); ; {
-		remaining := interval.Subtract(unsearched, interval.Merge(merged.Searched, c.GetChainView().Archives.ListDiscarded()))
+		remaining := interval.Subtract(a.listRemainingHeights(), c.GetChainView().Archives.ListDiscarded())
 		if len(remaining) == 0 {
-			return merged, nil
+			return nil
 		}
 		height := remaining[len(remaining)-1].Last
 		peers := c.findHolders(ctx, height, notBefore).excludeUnchecked()
@@ -212,18 +234,15 @@ func (c *Client) askHoldersForUse(ctx context.Context, unsearched []interval.Ran
 		slices.SortFunc(holders, func(a, b chain.ValidatorID) int {
 			return cmp.Compare(peers.summaries[a].findRange(height).First, peers.summaries[b].findRange(height).First)
 		})
-		report, err := askInTurn(ctx, c, holders, 0, func(peer chain.ValidatorID) (NonceReport, error) { return c.fetchNonceReport(ctx, peer, key) })
-		switch {
-		case err != nil:
-			return merged, err
-		case report.Use != nil:
-			return report, nil
-		case interval.Contains(report.Searched, height):
-			merged.Searched = interval.Merge(merged.Searched, report.Searched)
-		case notBefore.Before(startedAt): // The holder has pruned height since its summary.
+		isSearched := func() bool { return interval.Contains(a.merged.Searched, height) }
+		switch busyErr := a.askPeers(ctx, holders, nil, isSearched); {
+		case busyErr != nil || a.merged.Use != nil || len(holders) == 0:
+			return busyErr
+		case isSearched():
+		case notBefore.Before(startedAt): // The holders may have pruned height since their summaries.
 			notBefore = startedAt
 		default:
-			return merged, nil
+			return nil
 		}
 	}
 }

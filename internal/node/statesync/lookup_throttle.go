@@ -19,10 +19,6 @@ const (
 	lookupIntervalHalfLife               = time.Second
 	// The downloads of one node leave half of a peer's rate to the others.
 	maxLookupBytesPerSecond = maxServedBytesPerSecond / 2
-	// A bypassBudget allows one bypass in each bypassInterval, and bypassesPerUse more for each use that a bypass
-	// finds. It saves up to maxBypassCredit of the latter.
-	bypassInterval                  = 250 * time.Millisecond
-	bypassesPerUse, maxBypassCredit = 4, 64
 )
 
 var errLookupsThrottled = errors.New("its look-ups at peers have reached their budget")
@@ -89,33 +85,4 @@ func (t *lookupThrottle) recordDownload(byteCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.nextAt = time.Now().Add(max(time.Until(t.nextAt), 0) + time.Duration(byteCount)*time.Second/maxLookupBytesPerSecond)
-}
-
-// bypassBudget bounds the look-ups that ask other peers while an archive may still answer. Those peers have mostly pruned
-// the same heights as this node, so a slow or busy archive would otherwise multiply the calls in vain.
-type bypassBudget struct {
-	mutex  sync.Mutex
-	credit int
-	nextAt time.Time
-}
-
-func (b *bypassBudget) tryTakeBypass() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	switch {
-	case b.credit > 0:
-		b.credit--
-	case time.Now().Before(b.nextAt):
-		return false
-	default:
-		b.nextAt = time.Now().Add(bypassInterval)
-	}
-	return true
-}
-
-// recordUse takes a use from a peer that is no archive.
-func (b *bypassBudget) recordUse() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.credit = min(b.credit+bypassesPerUse, maxBypassCredit)
 }

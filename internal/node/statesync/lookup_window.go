@@ -5,20 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/interval"
 )
 
 const (
 	// The window of a peer begins at initialLookupWindow calls. An answer adds one if the window was full, up to
-	// maxLookupWindow, and a refusal or timeout halves it.
-	initialLookupWindow, maxLookupWindow = 8, 32
+	// maxLookupWindow, and a refusal or timeout halves it. The initial windows of 500 nodes fit in an archive's 1,024 streams.
+	initialLookupWindow, maxLookupWindow = 2, 32
 	// maxLookupWindowCount bounds Client.lookupWindows. A full map is emptied.
 	maxLookupWindowCount = 4096
+	// bypassInterval is how often look-ups that wait for an archive may ask a peer which is not known to have their heights.
+	bypassInterval = 250 * time.Millisecond
 )
 
 var errLookupWindowFull = fmt.Errorf("%w: earlier look-ups of this node are waiting for it", p2p.ErrBusy)
@@ -28,12 +32,16 @@ var errLookupWindowFull = fmt.Errorf("%w: earlier look-ups of this node are wait
 // because a cancellation would close the stream.
 type lookupWindow struct {
 	// queue admits waiters in order of arrival. The first one waits for callEnded, which has a capacity of 1.
-	queue     *semaphore.Weighted
-	callEnded chan struct{}
+	queue        *semaphore.Weighted
+	callEnded    chan struct{}
+	waitingCount atomic.Int32
 
 	mutex                 sync.Mutex
 	size, openCount       int
 	answeredAt, refusedAt time.Time
+	// searched has the heights of the peer's last report.
+	searched   []interval.Range
+	bypassedAt time.Time
 }
 
 func (c *Client) getLookupWindow(peer chain.ValidatorID) *lookupWindow {
@@ -76,6 +84,8 @@ func (w *lookupWindow) waitToBeginCall(ctx context.Context) error {
 	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	w.waitingCount.Add(1)
+	defer w.waitingCount.Add(-1)
 	if w.queue.Acquire(ctx, 1) == nil {
 		defer w.queue.Release(1)
 		for ctx.Err() == nil {
@@ -114,7 +124,7 @@ func (w *lookupWindow) endCall(err error) {
 	}
 	if err != nil {
 		w.size = max(w.size/2, 1)
-	} else if w.answeredAt = time.Now(); w.openCount >= w.size {
+	} else if w.answeredAt = time.Now(); w.openCount+int(w.waitingCount.Load()) >= w.size {
 		w.size = min(w.size+1, maxLookupWindow)
 	}
 	w.openCount--
@@ -128,4 +138,22 @@ func (w *lookupWindow) hasAnsweredSince(start time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.answeredAt.After(start)
+}
+
+func (w *lookupWindow) setSearched(heights []interval.Range) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.searched = heights
+}
+
+// tryBypassArchives reports whether a look-up in heights may ask the peer while an archive can still answer. Most peers
+// have pruned the same heights as this node, so a slow or busy archive would otherwise multiply the calls in vain.
+func (w *lookupWindow) tryBypassArchives(heights []interval.Range) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(interval.Intersect(w.searched, heights)) == 0 && time.Since(w.bypassedAt) < bypassInterval {
+		return false
+	}
+	w.bypassedAt = time.Now()
+	return true
 }

@@ -2,7 +2,9 @@ package statesync
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,4 +135,120 @@ func TestLookupsReachAnotherHolderBesideAnArchiveThatNeverAnswers(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestLookupsThatOnlyAPausedArchiveCanAnswerDoNotDelayOthers(t *testing.T) {
+	const firstHeldHeight, lookupCount, lookupInterval = 200, 100, 100 * time.Millisecond
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		const lastHeight = firstHeldHeight + lookupCount
+		c := newChainWithSnapshotSize(lastHeight, 0, 1)
+		network.addPeer(c, firstHeldHeight, lastHeight)
+		node, archive := network.addPeer(c, lastHeight, lastHeight), network.addArchive(c, interval.Range{First: 1, Last: lastHeight})
+		node.countStreams(func(to chain.ValidatorID) time.Duration {
+			if to == archive.ID {
+				return time.Hour
+			}
+			return time.Millisecond
+		})
+		findUse := func(nonce uint64) *chain.NonceUse {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			report, _ := node.client.FindNonceUse(ctx, listHeightsUpTo(lastHeight-1), chain.NonceKey{Nonce: nonce})
+			return report.Use
+		}
+		var lookups sync.WaitGroup
+		for index := range uint64(lookupCount) {
+			lookups.Go(func() { assert.Nil(t, findUse(1+index)) })
+			if time.Sleep(lookupInterval); index%10 == 0 {
+				lookups.Go(func() {
+					startedAt := time.Now()
+					assert.NotNil(t, findUse(firstHeldHeight+index))
+					assert.Less(t, time.Since(startedAt), 2*lookupStagger)
+				})
+			}
+		}
+		lookups.Wait()
+		time.Sleep(2 * queryTimeout) // The calls to the archive outlast the look-ups.
+	})
+}
+
+// streamTableModel is an archive's p2p table of streams, which closes the least recently used one when it is full.
+type streamTableModel struct {
+	mutex sync.Mutex
+	// streams is in order of last use.
+	streams                      []*modelStream
+	handshakeCount, evictedCount int
+}
+
+type modelStream struct {
+	owner  *tableClient
+	isBusy bool
+}
+
+type tableClient struct {
+	*testPeer
+	table *streamTableModel
+}
+
+func (c *tableClient) Call(ctx context.Context, to chain.ValidatorID, method string, request []byte) ([]byte, error) {
+	const capacity, oneWayDelay = 1024, 25 * time.Millisecond
+	table, used := c.table, &modelStream{c, true}
+	table.mutex.Lock()
+	index := len(table.streams) - 1
+	for index >= 0 && (table.streams[index].owner != c || table.streams[index].isBusy) {
+		index--
+	}
+	if index >= 0 {
+		table.streams = slices.Delete(table.streams, index, index+1)
+	} else if table.handshakeCount++; len(table.streams) == capacity {
+		table.streams, table.evictedCount = table.streams[1:], table.evictedCount+1
+	}
+	table.streams = append(table.streams, used)
+	table.mutex.Unlock()
+	defer func() {
+		time.Sleep(oneWayDelay)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		used.isBusy = false
+	}()
+	time.Sleep(oneWayDelay)
+	return c.testPeer.Call(ctx, to, method, request)
+}
+
+func TestLookupsOfHundredsOfNodesFitAnArchivesStreams(t *testing.T) {
+	const nodeCount, workersPerNode, turnTime, duration = 400, 4, 2 * time.Millisecond, 2 * time.Second
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		p, turn, table := newPrunedChain(t, network, buildBlocks(1, 1)), make(chan struct{}, 1), new(streamTableModel)
+		ServeChain(p.archive, p.archive.storage, func() error { return nil }, p.archive.getCoverage, func(_ context.Context, work func()) error {
+			turn <- struct{}{}
+			defer func() { <-turn }()
+			time.Sleep(turnTime)
+			work()
+			return nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var workers sync.WaitGroup
+		var answerCount atomic.Int64
+		for range nodeCount {
+			client := p.node.newClient()
+			client.network = &tableClient{p.node, table}
+			for range workersPerNode {
+				workers.Go(func() {
+					for clock.Sleep(ctx, time.Millisecond) {
+						if _, err := client.FindNonceUse(ctx, listHeightsUpTo(1), chain.NonceKey{Nonce: 1}); err == nil {
+							answerCount.Add(1)
+						}
+					}
+				})
+			}
+		}
+		workers.Wait()
+		time.Sleep(queryTimeout)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		t.Logf("%d answers, %d handshakes, %d evictions", answerCount.Load(), table.handshakeCount, table.evictedCount)
+		require.Zero(t, table.evictedCount)
+		require.Greater(t, answerCount.Load(), int64(duration/turnTime/2))
+	})
 }

@@ -40,6 +40,19 @@ const (
 // ErrGone means that the chain has discarded a block, and that no sampled peer supplies it.
 var ErrGone = errors.New("no node holds it any more")
 
+type callerContextKey struct{}
+
+// WithSearchTimeout returns the context of a read for caller. timeout bounds its search for a holder. The end of
+// caller only ends its retries at busy holders: a download completes, so that a repeated read finds it in the cache.
+func WithSearchTimeout(caller context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithValue(context.WithoutCancel(caller), callerContextKey{}, caller), timeout)
+}
+
+func hasCallerEnded(ctx context.Context) bool {
+	caller, isKnown := ctx.Value(callerContextKey{}).(context.Context)
+	return isKnown && caller.Err() != nil
+}
+
 // RemoteHistory reads from peers the accepted blocks that the local history lacks. A read returns
 // ErrGone, or another error if it cannot tell. The deadline of a read bounds the search for a holder, and
 // singleItemTimeout then bounds the download. It is safe for concurrent use.
@@ -265,7 +278,7 @@ func (c *batchCache[T]) loadItem(ctx context.Context, height uint64, download fu
 		itemContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), singleItemTimeout)
 		defer cancel()
 		for { // Concurrent reads of this node alone can exceed a holder's maxPacedRequests.
-			if batch, err := download(itemContext, 1); !errors.Is(err, p2p.ErrBusy) || !clock.Sleep(itemContext, busyRetryInterval) {
+			if batch, err := download(itemContext, 1); !errors.Is(err, p2p.ErrBusy) || hasCallerEnded(ctx) || !clock.Sleep(itemContext, busyRetryInterval) {
 				return batch, err
 			}
 		}

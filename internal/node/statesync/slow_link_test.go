@@ -204,3 +204,20 @@ func TestSequentialReadWaitsForBusyHolderBeyondItsDeadline(t *testing.T) {
 		require.NoError(t, readBlock(2, singleItemTimeout/2), "this read begins with a read-ahead")
 	})
 }
+
+func TestReadStopsRetryingABusyHolderOnceItsCallerHasLeft(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		const searchTimeout, waitTime = 3 * time.Second, 5 * time.Second
+		c := newTestChain(5, 0)
+		archive, local := network.addArchive(c, interval.Range{First: 1, Last: 5}), network.addPeer(c, 5, 5)
+		archive.Handle(methodBlocks, func(context.Context, chain.ValidatorID, []byte) ([]byte, error) { return nil, errTooManyDownloads })
+		caller, leave := context.WithCancel(t.Context())
+		time.AfterFunc(waitTime, leave)
+		ctx, cancel := WithSearchTimeout(caller, searchTimeout)
+		defer cancel()
+		startedAt := time.Now()
+		_, err := NewRemoteHistory(local.client).ReadBlock(ctx, 1)
+		require.ErrorIs(t, err, p2p.ErrBusy)
+		require.InDelta(t, waitTime, time.Since(startedAt), float64(2*busyRetryInterval))
+	})
+}

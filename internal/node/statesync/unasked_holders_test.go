@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,5 +67,32 @@ func TestLookupAsksAnotherMemberIfTheFirstHasPrunedSinceItsSummary(t *testing.T)
 		report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
 		require.NoError(t, err)
 		require.NotNil(t, report.Use)
+	})
+}
+
+func TestLookupRetriesABusyHolderBesideASilentOne(t *testing.T) {
+	runOnFakeClock(t, func(t *testing.T, network *testNetwork) {
+		c := newTestChain(19, 0)
+		for range 1 + sampleSize {
+			network.addPeer(c, 15, 19)
+		}
+		node, busy, silent := network.peers[0], network.addPeer(c, 2, 19), network.addPeer(c, 3, 19)
+		node.registerPeers()
+		var busyCallCount atomic.Int32
+		node.client.network = slowLink{node, func(ctx context.Context, peer chain.ValidatorID, method string) error {
+			if method == methodNonce && peer == silent.ID {
+				<-ctx.Done()
+				return ctx.Err()
+			} else if method == methodNonce && peer == busy.ID && busyCallCount.Add(1) == 1 {
+				return errTooManyLookups
+			}
+			return nil
+		}}
+		defer time.Sleep(2 * queryTimeout) // The call to the silent peer outlasts the look-up.
+		startedAt := time.Now()
+		report, err := node.client.FindNonceUse(t.Context(), listHeightsUpTo(14), chain.NonceKey{Nonce: 3})
+		require.NoError(t, err)
+		require.NotNil(t, report.Use)
+		require.Less(t, time.Since(startedAt), 2*lookupStagger)
 	})
 }
