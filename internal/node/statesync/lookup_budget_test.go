@@ -181,3 +181,14 @@ func TestBusyPeerDoesNotHideACompleteSearch(t *testing.T) {
 		require.Nil(t, report.Use)
 	})
 }
+
+func TestFewLookupsOfPeersWaitForAStore(t *testing.T) {
+	p := newPrunedChain(t, newTestNetwork(t), buildBlocks(1, 1))
+	server := newLookupServer(p.archive.storage.History, runUnlimited)
+	server.storeSearchCount.Store(maxWaitingSearches)
+	_, err := server.findUseInStores(chain.NonceKey{})
+	require.ErrorIs(t, err, errTooManyLookups)
+	server.storeSearchCount.Add(-1)
+	_, err = server.findUseInStores(chain.NonceKey{})
+	require.NoError(t, err)
+}

@@ -23,10 +23,10 @@ type TurnRunner func(ctx context.Context, work func()) error
 
 // lookupServer answers peers' look-ups of nonces.
 type lookupServer struct {
-	history      *history.History
-	runTurn      TurnRunner
-	proofs       proofBuilder
-	waitingCount atomic.Int32
+	history                        *history.History
+	runTurn                        TurnRunner
+	proofs                         proofBuilder
+	waitingCount, storeSearchCount atomic.Int32
 }
 
 func newLookupServer(stored *history.History, runTurn TurnRunner) *lookupServer {
@@ -52,7 +52,7 @@ func (s *lookupServer) answerRequest(ctx context.Context, request nonceRequest, 
 		return addProof()
 	})
 	if errors.Is(err, storage.ErrOnlyInStores) { // A slow store must hold no turn.
-		if use, err = s.history.FindCheckedNonceUse(request.NonceKey); err == nil {
+		if use, err = s.findUseInStores(request.NonceKey); err == nil {
 			err = s.runSearch(ctx, addProof)
 		}
 	}
@@ -65,6 +65,15 @@ func (s *lookupServer) answerRequest(ctx context.Context, request nonceRequest, 
 	report.Searched = interval.Intersect(before, s.history.ListSearchableRanges())
 	report.ChainRelation, err = relateHead(s.history, request.Head)
 	return report, err
+}
+
+// findUseInStores leaves half of the served calls to other requests while a store is silent.
+func (s *lookupServer) findUseInStores(key chain.NonceKey) (chain.NonceUse, error) {
+	defer s.storeSearchCount.Add(-1)
+	if s.storeSearchCount.Add(1) > maxWaitingSearches {
+		return chain.NonceUse{}, errTooManyLookups
+	}
+	return s.history.FindCheckedNonceUse(key)
 }
 
 func (s *lookupServer) runSearch(ctx context.Context, search func() error) (err error) {

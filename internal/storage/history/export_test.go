@@ -3,6 +3,7 @@ package history
 import (
 	"sync"
 	"sync/atomic"
+	"testing"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/storage"
@@ -59,3 +60,14 @@ func (s *segment) GetOffsets() []uint32                            { return s.of
 func (s *segment) GetIndexOffset() int64                           { return s.indexOffset }
 func (s *segment) GetPath() string                                 { return s.getPath() }
 func (s *segment) GetExtent() (int, int64)                         { return s.getExtent() }
+
+func (h *History) ReserveDownloadBudget() (release func(), err error) {
+	return h.downloadBudget.reserveBytes(maxHeldDownloadBytes)
+}
+
+func CountNewPayloadBuffers(t *testing.T) *atomic.Int64 {
+	count, original := new(atomic.Int64), payloadBuffers.New
+	payloadBuffers.New = func() any { count.Add(1); return original() }
+	t.Cleanup(func() { payloadBuffers.New = original })
+	return count
+}

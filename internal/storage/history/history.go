@@ -36,6 +36,7 @@ type History struct {
 	indexing       indexState
 	stores         storeSet
 	storeCache     storeCache
+	downloadBudget downloadBudget
 	tiering        tieringState
 	accumulator    atomic.Pointer[ancestry.Accumulator]
 	generation     atomic.Uint32
@@ -215,8 +216,10 @@ func (h *History) ReadStoredHeader(height uint64) (chain.Header, chain.Hash, err
 func (h *History) readSegmentHeader(holder *segment, height uint64) (chain.Header, chain.Hash, error) {
 	payload, err := []byte(nil), storage.ErrNotStored
 	if holder != nil {
-		payload, err = holder.appendPayload(nil, holder.getOrdinal(height))
-		err = h.classifyReadError(holder, err)
+		buffer := payloadBuffers.Get().(*[]byte)
+		defer payloadBuffers.Put(buffer)
+		payload, err = holder.appendPayload((*buffer)[:0], holder.getOrdinal(height))
+		*buffer, err = payload, h.classifyReadError(holder, err)
 	}
 	if err != nil {
 		return chain.Header{}, chain.Hash{}, fmt.Errorf("block at height %d: %w", height, err)

@@ -269,8 +269,15 @@ func (h *History) findIndexedUse(current *index.Index, key chain.NonceKey, reads
 		return chain.NonceUse{}, storage.ErrNotStored
 	}
 	return readAtHeight(h, height, func(holder *segment, ordinal int) (use chain.NonceUse, err error) {
-		if holder.isStub() && !readsStores {
-			return use, storage.ErrOnlyInStores
+		if holder.isStub() && !h.isCached(holder, height) {
+			if !readsStores {
+				return use, storage.ErrOnlyInStores
+			}
+			release, err := h.downloadBudget.reserveBytes(holder.getPayloadSize(ordinal))
+			if err != nil {
+				return use, err
+			}
+			defer release()
 		}
 		use, isFound, err := h.findUseInBlock(holder, ordinal, key)
 		if err == nil && !isFound {

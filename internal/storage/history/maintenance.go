@@ -54,7 +54,7 @@ func Open(directory string, options Options, snapshots *snapshot.Directory, quar
 	h := &History{
 		files: options.Files, directory: directory, snapshots: snapshots, quarantine: quarantine, retentionBytes: options.RetentionBytes,
 		segmentBytes: min(maxHistorySegmentBytes, options.RetentionBytes/minSegmentsInRetention),
-		writable:     map[direction]*segment{}, bytesUntilSync: drawSyncInterval(),
+		writable:     map[direction]*segment{}, bytesUntilSync: drawSyncInterval(), downloadBudget: newDownloadBudget(),
 		accountSets: collections.GenerationalMap[storedBlockKey, []uint32]{GenerationWeight: accountsPerGeneration},
 		lists:       idLists{files: options.Files, directory: directory},
 		wake:        make(chan struct{}, 1), stop: make(chan struct{}),

@@ -49,16 +49,26 @@ func (h *History) ExtendStatement(statement *chain.Statement, runTurn func(work 
 // addBlocks adds the transfers of the blocks at heights, between which there are none. It reads those of stubs concurrently.
 func (h *History) addBlocks(statement *chain.Statement, heights []uint64, runTurn func(work func()) error) (err error) {
 	payloads, errs := make([][]byte, len(heights)), make([]error, len(heights))
-	var reads sync.WaitGroup
+	var downloadedIndexes []int
+	byteCount := 0
 	for index, height := range heights {
 		if holder := h.findSegment(height); holder != nil && holder.isStub() && !h.isCached(holder, height) {
-			reads.Go(func() { payloads[index], errs[index] = h.appendCheckedPayload(nil, height, 0) })
+			downloadedIndexes, byteCount = append(downloadedIndexes, index), byteCount+holder.getPayloadSize(holder.getOrdinal(height))
 		}
 	}
+	release, err := h.downloadBudget.reserveBytes(byteCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var reads sync.WaitGroup
+	for _, index := range downloadedIndexes {
+		reads.Go(func() { payloads[index], errs[index] = h.appendCheckedPayload(nil, heights[index], 0) })
+	}
 	reads.Wait()
-	buffer := payloadBuffers.Get().(*[]byte)
-	defer payloadBuffers.Put(buffer)
 	turnErr := runTurn(func() {
+		buffer := payloadBuffers.Get().(*[]byte) // A thousand statements may wait for a turn, so none holds a buffer meanwhile.
+		defer payloadBuffers.Put(buffer)
 		for index := 0; index < len(heights) && err == nil && !statement.IsFinished(); index++ {
 			statement.SkipTo(heights[index])
 			if payloads[index] == nil && errs[index] == nil {
