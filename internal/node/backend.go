@@ -256,9 +256,9 @@ func (n *Node) findFirstStoredHeight(height uint64) uint64 {
 }
 
 // ReadBlock implements api.Backend.
-func (n *Node) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+func (n *Node) ReadBlock(ctx context.Context, height uint64) (chain.ExecutedBlock, error) {
 	block, err := readChecked(context.Background(), n.firstCheckDone, func() (chain.ExecutedBlock, error) { return n.storage.History.ReadCheckedBlock(height) })
-	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
+	err = n.retryAtPeers(ctx, err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
 		block, err = peers.ReadBlock(ctx, height)
 		return err
 	})
@@ -271,12 +271,12 @@ func (n *Node) StoresBlock(height uint64) bool {
 }
 
 // ReadHeader implements api.Backend.
-func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
+func (n *Node) ReadHeader(ctx context.Context, height uint64) (chain.Header, chain.Hash, error) {
 	header, id, err := n.storage.History.ReadHeader(height)
 	if err == nil {
 		err = n.storage.History.VerifyLinks(height)
 	}
-	err = n.retryAtPeers(err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
+	err = n.retryAtPeers(ctx, err, func(ctx context.Context, peers *statesync.RemoteHistory) (err error) {
 		header, id, err = peers.ReadHeader(ctx, height)
 		return err
 	})
@@ -285,7 +285,7 @@ func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
 
 // retryAtPeers calls read if localError says that the local history lacks a block, or holds it damaged
 // or unchecked.
-func (n *Node) retryAtPeers(localError error, read func(context.Context, *statesync.RemoteHistory) error) error {
+func (n *Node) retryAtPeers(ctx context.Context, localError error, read func(context.Context, *statesync.RemoteHistory) error) error {
 	_, isDamaged := errors.AsType[*storage.DamageError](localError)
 	isDamaged = isDamaged || errors.Is(localError, storage.ErrStoresUnavailable)
 	isHeld := isDamaged || errors.Is(localError, storage.ErrUnchecked)
@@ -293,7 +293,7 @@ func (n *Node) retryAtPeers(localError error, read func(context.Context, *states
 		return localError
 	}
 	s := n.currentSession.Load()
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	ctx, cancel := statesync.WithSearchTimeout(ctx, lookupTimeout)
 	defer cancel()
 	switch err := read(ctx, s.remoteHistory); {
 	case err == nil:

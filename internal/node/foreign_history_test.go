@@ -114,7 +114,7 @@ func TestUpgradedChainRecordsItsSpansAndAdoptsTheBlocksBelowALostOne(t *testing.
 	waitForProof(13)
 	withheld := client.HeightRange{First: 1, Last: 7}
 	require.Equal(t, []client.HeightRange{withheld}, archive.node.GetStatus().WithheldRanges)
-	_, _, err := pruned.node.ReadHeader(3)
+	_, _, err := pruned.node.ReadHeader(t.Context(), 3)
 	require.Error(t, err)
 
 	request := client.ArchiveChange{Kind: client.AdoptHistory, Heights: withheld}

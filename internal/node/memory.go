@@ -20,8 +20,10 @@ import (
 const (
 	// memoryTargetBytes is for everything but the ledger's accounts, and keeps that under 192 MiB. See journal/paged-state.md.
 	memoryTargetBytes = 160 << 20
-	// runtimeOverheadBytes is for what the limit counts besides the heap, such as stacks.
-	runtimeOverheadBytes = 16 << 20
+	// runtimeOverheadBytes is for what the limit counts besides the heap and the stacks.
+	runtimeOverheadBytes = 12 << 20
+	// minHeapGrowthBytes applies beside the stacks of thousands of connections, which take 100 MB.
+	minHeapGrowthBytes = 16 << 20
 	// A network from this size on is built for load, so its validators reserve their heap if their hosts have the memory.
 	minReservingAccountCount = 500_000
 	minReservingShareBytes   = 3 * memoryTargetBytes
@@ -42,16 +44,17 @@ func limitMemory(accountCount int) {
 	}
 }
 
-// computeMemoryLimit always leaves the heap half of its live size to grow by, not counting the accounts, which are no work
-// for the collector. A limit near that size would make it run without pause, exactly when the node is overloaded.
-func computeMemoryLimit(accountBytes, liveBytes int64) int64 {
-	return accountBytes + max(memoryTargetBytes, (liveBytes-accountBytes)*3/2+runtimeOverheadBytes)
+// computeMemoryLimit leaves the heap half of its live size to grow by, not counting the accounts, which are no work for the collector.
+// Stacks take their part of that, down to minHeapGrowthBytes. A limit near that size would make it run without pause, exactly when the node is overloaded.
+func computeMemoryLimit(accountBytes, liveBytes, stackBytes int64) int64 {
+	heapBytes := liveBytes - accountBytes
+	return accountBytes + max(memoryTargetBytes, heapBytes+max(heapBytes/2, stackBytes+minHeapGrowthBytes)+runtimeOverheadBytes)
 }
 
 func adjustAfterEachCollection() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	debug.SetMemoryLimit(computeMemoryLimit(ledgerBytes.Load(), int64(samples[0].Value.Uint64())))
+	debug.SetMemoryLimit(computeMemoryLimit(ledgerBytes.Load(), int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())))
 	// The object holds a pointer, so that it shares its allocation with no other.
 	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterEachCollection() }, struct{}{})
 }

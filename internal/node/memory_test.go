@@ -45,3 +45,9 @@ func TestHeapIsReservedOnlyForALargeNetworkOnAHostWithTheMemory(t *testing.T) {
 	require.False(t, isReserved(1_000_000, 200))
 	require.True(t, isReserved(1_000_000, 1000))
 }
+
+func TestMemoryLimitLeavesRoomBesideTheStacks(t *testing.T) {
+	const liveBytes, stackBytes = 85 << 20, 90 << 20 // Those of 4,000 busy connections.
+	require.GreaterOrEqual(t, computeMemoryLimit(0, liveBytes, stackBytes), int64(liveBytes+stackBytes+minHeapGrowthBytes))
+	require.EqualValues(t, memoryTargetBytes, computeMemoryLimit(0, liveBytes, 20<<20))
+}

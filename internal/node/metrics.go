@@ -73,7 +73,7 @@ func newMetricSet(getStatus func() client.Status) *metricSet {
 }
 
 func (m *metricSet) newHandler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }
 
 func (m *metricSet) observeStages(stages []engine.StageTime) {

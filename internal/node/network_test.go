@@ -291,7 +291,7 @@ func (n *testNode) expectSameChain(other *testNode) {
 	t.Helper()
 	status := n.waitForHeight(other.node.GetStatus().AcceptedHeight + 1)
 	other.waitForHeight(status.AcceptedHeight)
-	_, id, err := other.node.ReadHeader(status.AcceptedHeight)
+	_, id, err := other.node.ReadHeader(t.Context(), status.AcceptedHeight)
 	if err != nil || id.String() != status.AcceptedBlockID {
 		t.Fatalf("at height %d, %s has block %s and %s has %s (%v)", status.AcceptedHeight, n.config.Name, status.AcceptedBlockID, other.config.Name, id, err)
 	}

@@ -38,7 +38,7 @@ func TestStaleCopyOfAnArchiveReportsNoBlockOfTheSilentCopyAsPruned(t *testing.T)
 	for _, node := range network.nodes {
 		_, err := node.node.FindNonceUse(t.Context(), firstPayment.NonceKey())
 		require.ErrorIs(t, err, api.ErrUnavailable, "the spare's disk holds block %d", accepted.Height)
-		_, err = node.node.ReadBlock(accepted.Height)
+		_, err = node.node.ReadBlock(t.Context(), accepted.Height)
 		require.ErrorIs(t, err, api.ErrUnavailable)
 	}
 	archive.waitForStatus("both directories are archives", func(status client.Status) bool { return len(status.ArchiveSet.Members) == 2 })

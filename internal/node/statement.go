@@ -36,7 +36,7 @@ func (n *Node) ExtendStatement(ctx context.Context, statement *chain.Statement) 
 	} else if errors.Is(indexErr, storage.ErrStoresUnavailable) {
 		return convertAbsence(indexErr)
 	}
-	block, err := n.ReadBlock(start.Height)
+	block, err := n.ReadBlock(ctx, start.Height)
 	if errors.Is(err, api.ErrPruned) {
 		return describeDiscardedBlocks(n.role.set.Load().ListDiscarded(), start.Height)
 	} else if err != nil {

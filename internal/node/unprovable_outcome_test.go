@@ -40,7 +40,7 @@ func TestUnprovableOutcomesOfRelease1AreReportedUntilTheyAreDiscarded(t *testing
 	node.waitForStatus("its warning ends", func(status client.Status) bool { return !hasWarning(status) })
 	_, err = node.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight-1].Transfers[0].NonceKey())
 	require.ErrorIs(t, err, api.ErrPruned)
-	_, err = node.node.ReadBlock(overdraftHeight - 1)
+	_, err = node.node.ReadBlock(t.Context(), overdraftHeight-1)
 	require.ErrorIs(t, err, api.ErrPruned)
 }
 
@@ -55,7 +55,7 @@ func TestArchiveChecksTheVersion1BlocksThatItBackfillsLater(t *testing.T) {
 	network.startNodes(network.nodes[:3]...)
 	history := archive.node.storage.History
 	archive.waitForStatus("it stores unproven blocks", func(client.Status) bool { return history.HoldsHeight(3) })
-	_, err := archive.node.ReadBlock(c.overdraftHeight)
+	_, err := archive.node.ReadBlock(t.Context(), c.overdraftHeight)
 	require.ErrorContains(t, err, storage.ErrUnchecked.Error())
 
 	network.startNodes(holder)

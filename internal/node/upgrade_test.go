@@ -113,7 +113,7 @@ func (c *version1Chain) expectAnswers(node *testNode, firstHeight uint64) {
 		var block chain.ExecutedBlock
 		node.waitForStatus("it serves the block", func(client.Status) bool {
 			var err error
-			block, err = node.node.ReadBlock(expected.Height)
+			block, err = node.node.ReadBlock(t.Context(), expected.Height)
 			return err == nil
 		})
 		require.Equal(t, expected.Outcomes, block.Outcomes, "height %d", expected.Height)
@@ -170,7 +170,7 @@ func TestWrongOutcomeBelowEverySnapshotOfAPrunedNodeIsLeftToPeers(t *testing.T) 
 				return
 			}
 			c.expectAnswers(faulty, overdraftHeight+1)
-			_, err := faulty.node.ReadBlock(overdraftHeight)
+			_, err := faulty.node.ReadBlock(t.Context(), overdraftHeight)
 			require.ErrorIs(t, err, api.ErrUnavailable)
 			_, err = faulty.node.FindNonceUse(t.Context(), c.blocks[overdraftHeight].Transfers[0].NonceKey())
 			require.ErrorIs(t, err, api.ErrUnavailable)

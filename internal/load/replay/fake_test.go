@@ -313,13 +313,13 @@ func (*fakeNode) ExtendStatement(context.Context, *chain.Statement) error { retu
 
 func (*fakeNode) StoresBlock(uint64) bool { return true }
 
-func (n *fakeNode) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+func (n *fakeNode) ReadBlock(_ context.Context, height uint64) (chain.ExecutedBlock, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.blocks[height], nil
 }
 
-func (n *fakeNode) ReadHeader(uint64) (chain.Header, chain.Hash, error) {
+func (n *fakeNode) ReadHeader(context.Context, uint64) (chain.Header, chain.Hash, error) {
 	return chain.Header{}, chain.Hash{}, api.ErrPruned
 }
 
@@ -410,7 +410,7 @@ func requireEqual[T comparable](t fatalReporter, name string, actual, expected T
 }
 
 func (n *fakeNode) CheckAncestry(_ context.Context, height uint64, blockID chain.Hash) (ancestry.Verdict, error) {
-	if block, _ := n.ReadBlock(height); block.ID != blockID {
+	if block, _ := n.ReadBlock(context.Background(), height); block.ID != blockID {
 		return ancestry.Fork, nil
 	}
 	return ancestry.Ancestor, nil

@@ -64,11 +64,11 @@ type Backend interface {
 	// CountUndecidedKeys is keytable.View.CountKeys for the newest block that the node prefers, which need not be durable.
 	CountUndecidedKeys(account uint32) int
 	// ReadBlock returns the block at a height from 1 to the published accepted height, or ErrPruned.
-	ReadBlock(height uint64) (chain.ExecutedBlock, error)
+	ReadBlock(ctx context.Context, height uint64) (chain.ExecutedBlock, error)
 	// StoresBlock reports whether ReadBlock is expected to answer without a peer or a history store.
 	StoresBlock(height uint64) bool
 	// ReadHeader is ReadBlock for the header and the block's ID only.
-	ReadHeader(height uint64) (chain.Header, chain.Hash, error)
+	ReadHeader(ctx context.Context, height uint64) (chain.Header, chain.Hash, error)
 	// ExtendStatement advances statement, which is not finished, unless ctx ends. Its errors are those of ReadBlock, for statement.Next.
 	ExtendStatement(ctx context.Context, statement *chain.Statement) error
 	// CheckAncestry decides whether the accepted chain has blockID at height. ancestry.Unknown has an error that says why.

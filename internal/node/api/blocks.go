@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"time"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -37,19 +39,54 @@ func (s *Server) getBlock(ctx context.Context, state State, input *blockInput) (
 	if !s.backend.StoresBlock(input.Height) { // A wait for silent peers must not delay reads of stored blocks.
 		limit = s.peerBlockReads
 	}
-	held, err := limit.acquireForRequest(ctx)
-	if err != nil {
+	if err := limit.acquireForRequest(ctx); err != nil {
 		return client.Block{}, err
 	}
-	defer held.setIdle(true) // The rest is the client's reading.
-	return s.readBlock(input.Height, input.Signatures)
+	block, reserved, err := s.readBlock(ctx, input.Height, input.Signatures, s.largeBlocks.acquireWeighted)
+	if reserved != nil {
+		getConnection(ctx).holdForRequest(reserved)
+	}
+	return block, err
 }
 
-func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, error) {
-	executed, err := s.backend.ReadBlock(height)
-	if err != nil {
-		return client.Block{}, fmt.Errorf("block %d: %w", height, err)
+// readBlock also returns a slot of s.largeBlocks if the block is large, even with an error. The caller must release
+// it once the block is written. reserve waits for that slot, and the block is not held meanwhile.
+func (s *Server) readBlock(ctx context.Context, height uint64, hasSignatures bool,
+	reserve func(ctx context.Context, weight int, evict func()) (*slot, error),
+) (block client.Block, reserved *slot, err error) {
+	maxCost, evict := s.getMaxReadCost(height), getConnection(ctx).slot.evict
+	var missingWeight int
+	read := func() {
+		var executed chain.ExecutedBlock
+		if executed, err = s.backend.ReadBlock(ctx, height); err != nil {
+			err = fmt.Errorf("block %d: %w", height, err)
+			return
+		}
+		if weight := min(len(executed.Transfers), s.largeBlocks.capacity); weight > smallBlockTransfers && reserved == nil {
+			if reserved = s.largeBlocks.tryAcquire(weight, evict); reserved == nil {
+				missingWeight = weight
+				return
+			}
+		}
+		block = s.describeBlock(executed, hasSignatures)
 	}
+	if s.readBudget.runWithoutTurn(maxCost, read); missingWeight > 0 {
+		if reserved, err = reserve(ctx, missingWeight, evict); err == nil {
+			s.readBudget.runWithoutTurn(maxCost, read)
+		}
+	}
+	return block, reserved, err
+}
+
+// getMaxReadCost leaves the bound on a block that is not stored here to the byte rate of its source.
+func (s *Server) getMaxReadCost(height uint64) time.Duration {
+	if s.backend.StoresBlock(height) {
+		return checkBurst
+	}
+	return maxSmallReadCost
+}
+
+func (s *Server) describeBlock(executed chain.ExecutedBlock, hasSignatures bool) client.Block {
 	block := client.Block{
 		BlockHeader: s.describeHeader(executed.Header, executed.ID),
 		Transfers:   make([]client.BlockTransfer, len(executed.Transfers)),
@@ -68,7 +105,7 @@ func (s *Server) readBlock(height uint64, hasSignatures bool) (client.Block, err
 			RuleVersion: uint8(change.Rules),
 		})
 	}
-	return block, nil
+	return block
 }
 
 func (s *Server) describeHeader(header chain.Header, id chain.Hash) client.BlockHeader {
@@ -163,13 +200,8 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 		}
 		// A wait for a distant height writes nothing, and so may not notice that the client has gone.
 		held.setIdle(height > s.getState().AcceptedHeight+1)
-		var line any
 		if held, err = s.exchangeStreamSlot(ctx, held, height); err == nil {
-			line, err = s.readBlockLine(ctx, height, blocks.headersOnly)
-			err = cmp.Or(err, checkEpoch(s.getState().State, admitted.Epoch))
-		}
-		if err == nil {
-			line, err = s.encodeLargeRead(ctx, line)
+			err = s.writeBlockLine(ctx, output, held, height, blocks.headersOnly, admitted.Epoch)
 		}
 		held.setIdle(true)
 		if err != nil && !hasBegun {
@@ -180,7 +212,6 @@ func (s *Server) streamBlocks(writer http.ResponseWriter, request *http.Request)
 			output.writeLine(failure)
 			break
 		}
-		output.writeLine(line)
 		hasBegun = true
 	}
 	return nil
@@ -201,19 +232,42 @@ func (s *Server) exchangeStreamSlot(ctx context.Context, held *slot, height uint
 	return peerSlot, nil
 }
 
-// readBlockLine waits until height is accepted, and returns its block or header.
-func (s *Server) readBlockLine(ctx context.Context, height uint64, headersOnly bool) (any, error) {
-	if _, err := s.waitForHeight(ctx, height); ctx.Err() != nil {
-		return nil, ErrUnavailable
+// writeBlockLine waits until height is accepted, and writes its block or header. held is the slot of the stream.
+func (s *Server) writeBlockLine(ctx context.Context, output *lineWriter, held *slot, height uint64, headersOnly bool, epoch uint32) error {
+	_, err := s.waitForHeight(ctx, height)
+	if ctx.Err() != nil {
+		return ErrUnavailable
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	if !headersOnly {
-		return s.readBlock(height, false)
+	var value any
+	var reserved *slot
+	if headersOnly {
+		s.readBudget.runWithoutTurn(s.getMaxReadCost(height), func() { value, err = s.readHeader(ctx, height) })
+	} else if value, reserved, err = s.readBlock(ctx, height, false, s.largeBlocks.acquireWithoutTimeout); reserved != nil {
+		defer reserved.release()
 	}
-	header, id, err := s.backend.ReadHeader(height)
+	if err := cmp.Or(err, checkEpoch(s.getState().State, epoch)); err != nil {
+		return err
+	}
+	line, err := s.encodeLargeRead(ctx, value)
 	if err != nil {
-		return nil, fmt.Errorf("block %d: %w", height, err)
+		return err
+	}
+	held.setIdle(true)
+	for part := range slices.Chunk(append(line, '\n'), minBlockBytesPerIdleTime) {
+		if reserved != nil {
+			reserved.idleSince.Store(new(time.Now()))
+		}
+		output.writeEncoded(part)
+	}
+	return nil
+}
+
+func (s *Server) readHeader(ctx context.Context, height uint64) (client.BlockHeader, error) {
+	header, id, err := s.backend.ReadHeader(ctx, height)
+	if err != nil {
+		return client.BlockHeader{}, fmt.Errorf("block %d: %w", height, err)
 	}
 	return s.describeHeader(header, id), nil
 }

@@ -24,8 +24,14 @@ const (
 	// On several threads, a stream's longest turn is up to maxStreamTurnFactor times as long, since consensus does not wait for
 	// it. One goroutine checks a stream, so the cost of a signature and the waits for the engine bound its rate.
 	maxStreamTurnFactor = 4
+	// The streams that wait for a turn check about maxRoundSize transfers together, which bounds the wait of any other connection.
+	maxRoundSize = 8192
 	// invalidTransferDelay limits all connections together to 1,000 invalid transfers a second.
 	invalidTransferDelay = time.Millisecond
+	// requestCost is about the CPU time of a request outside its handler, and what Server.requestBudget charges for it.
+	requestCost = 50 * time.Microsecond
+	// maxSmallReadCost is the most that a small read is charged, since any further time is a wait.
+	maxSmallReadCost = 100 * time.Microsecond
 )
 
 // checkBudget shares out the CPU time for decoding submissions and checking their signatures.
@@ -38,6 +44,8 @@ type checkBudget struct {
 	cpuTime *rate.Limiter
 	// delayedCount is the number of connections that are in delayForInvalid.
 	delayedCount atomic.Int64
+	// waitingCount is the number of callers that wait for a thread.
+	waitingCount atomic.Int64
 }
 
 func newCheckBudget(threadCount int) *checkBudget {
@@ -49,7 +57,9 @@ func newCheckBudget(threadCount int) *checkBudget {
 
 // runTurn waits for the caller's turn and calls check. It fails only if ctx ends first.
 func (b *checkBudget) runTurn(ctx context.Context, check func()) error {
-	if err := b.threads.Acquire(ctx, 1); err != nil {
+	b.waitingCount.Add(1)
+	err := b.threads.Acquire(ctx, 1)
+	if b.waitingCount.Add(-1); err != nil {
 		return err
 	}
 	defer b.threads.Release(1)
@@ -62,6 +72,27 @@ func (b *checkBudget) runTurn(ctx context.Context, check func()) error {
 	now := time.Now()
 	b.cpuTime.ReserveN(now, int(min(now.Sub(startedAt), checkBurst)))
 	return nil
+}
+
+// limitTurnSize returns size, or the caller's share of maxRoundSize if that is less.
+func (b *checkBudget) limitTurnSize(size int) int {
+	return min(size, max(maxRoundSize/int(1+b.waitingCount.Load()), minTurnSize))
+}
+
+// waitAndCharge takes a turn of the duration cost. It has no context, since that of a request also ends when its
+// client closes only its own direction, and still reads the answer.
+func (b *checkBudget) waitAndCharge(cost time.Duration) {
+	_ = b.runTurn(context.Background(), func() { b.cpuTime.ReserveN(time.Now(), int(cost)) })
+}
+
+// runWithoutTurn is runTurn for work that may wait for a disk or a peer, and so must delay nobody meanwhile. It
+// charges at most maxCost.
+func (b *checkBudget) runWithoutTurn(maxCost time.Duration, work func()) {
+	b.waitAndCharge(0)
+	startedAt := time.Now()
+	work()
+	now := time.Now()
+	b.cpuTime.ReserveN(now, int(min(now.Sub(startedAt), maxCost)))
 }
 
 // delayForInvalid delays the connection that sent invalidCount invalid transfers. The delay grows
@@ -79,7 +110,7 @@ func (u *submitter) runCheck(check func() []*waiter) (checked []*waiter, err err
 	}
 	invalidCount := 0
 	for _, w := range checked {
-		if w.err != nil && !errors.Is(w.err, ErrPoolFull) {
+		if failure, ok := errors.AsType[*apiError](w.err); ok && failure.callsRequestInvalid() {
 			invalidCount++
 		}
 	}
@@ -132,3 +163,16 @@ func (c *connection) recordAdmission(failures []error) {
 }
 
 func (c *connection) setTurnSize(size int) { c.turnSize = min(max(size, minTurnSize), maxTurnSize) }
+
+// runOnNewStack calls work on another goroutine, and passes on its panic. A connection keeps the largest stack that it has needed,
+// and deep calls would double that for each of thousands.
+func runOnNewStack(work func()) {
+	recovered := make(chan any)
+	go func() {
+		defer func() { recovered <- recover() }()
+		work()
+	}()
+	if value := <-recovered; value != nil {
+		panic(value)
+	}
+}

@@ -13,8 +13,12 @@ import (
 	"rowena.example/snownet/internal/platform/clock"
 )
 
-// evictionInterval is how often a waiter for a slot looks again for a holder to evict.
-const evictionInterval = 100 * time.Millisecond
+const (
+	// evictionInterval is how often a waiter for a slot looks again for a holder to evict.
+	evictionInterval = 100 * time.Millisecond
+	// Only the first maxEvictors waiters of a limit look for one, since each needs a goroutine and a timer for that.
+	maxEvictors = 64
+)
 
 // concurrencyLimit bounds the number of connections or requests of one kind. They get slots in
 // order of arrival. One that finds none evicts the holder that has waited longest for its client, if
@@ -28,7 +32,7 @@ type concurrencyLimit struct {
 	sharesTime bool
 	// If isEvictionDisabled, waiters do not poll for an idle holder.
 	isEvictionDisabled bool
-	slots              *semaphore.Weighted
+	slots, evictors    *semaphore.Weighted
 
 	mutex     sync.Mutex
 	evictable map[*slot]struct{}
@@ -49,7 +53,8 @@ type slot struct {
 
 func newConcurrencyLimit(kind string, capacity int, minIdleTime time.Duration) *concurrencyLimit {
 	return &concurrencyLimit{
-		kind: kind, capacity: capacity, minIdleTime: minIdleTime, slots: semaphore.NewWeighted(int64(capacity)), evictable: map[*slot]struct{}{},
+		kind: kind, capacity: capacity, minIdleTime: minIdleTime, evictable: map[*slot]struct{}{},
+		slots: semaphore.NewWeighted(int64(capacity)), evictors: semaphore.NewWeighted(maxEvictors),
 	}
 }
 
@@ -67,19 +72,23 @@ func (l *concurrencyLimit) acquire(ctx context.Context) (*slot, error) {
 	return l.acquireWeighted(ctx, 1, getConnection(ctx).slot.evict)
 }
 
-// acquireForRequest is acquire for a slot that is released when ctx ends, with the request.
-func (l *concurrencyLimit) acquireForRequest(ctx context.Context) (*slot, error) {
+// acquireForRequest is acquire for a slot that is released once the handler has returned. ctx may end much earlier.
+func (l *concurrencyLimit) acquireForRequest(ctx context.Context) error {
 	held, err := l.acquire(ctx)
 	if err == nil {
-		context.AfterFunc(ctx, held.release)
+		getConnection(ctx).holdForRequest(held)
 	}
-	return held, err
+	return err
 }
 
 // acquireWeighted is acquire for weight units of the capacity. An eviction calls evict, at most once.
 func (l *concurrencyLimit) acquireWeighted(ctx context.Context, weight int, evict func()) (*slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
+	return l.acquireWithoutTimeout(ctx, weight, evict)
+}
+
+func (l *concurrencyLimit) acquireWithoutTimeout(ctx context.Context, weight int, evict func()) (*slot, error) {
 	if held := l.waitForSlot(ctx, weight, evict); held != nil {
 		return held, nil
 	}
@@ -94,7 +103,10 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict fu
 		if l.slots.Acquire(ctx, int64(weight)) != nil {
 			return nil
 		}
+	case l.evictors.Acquire(ctx, 1) != nil:
+		return nil
 	default:
+		defer l.evictors.Release(1)
 		ctx, cancel := context.WithCancel(ctx)
 		var evictor sync.WaitGroup
 		evictor.Go(func() {
@@ -114,6 +126,18 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict fu
 			return nil
 		}
 	}
+	return l.newSlot(weight, evict)
+}
+
+// tryAcquire is acquireWeighted, but returns nil instead of waiting.
+func (l *concurrencyLimit) tryAcquire(weight int, evict func()) *slot {
+	if !l.slots.TryAcquire(int64(weight)) {
+		return nil
+	}
+	return l.newSlot(weight, evict)
+}
+
+func (l *concurrencyLimit) newSlot(weight int, evict func()) *slot {
 	held := &slot{limit: l, weight: weight, acquiredAt: time.Now(), evict: evict}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

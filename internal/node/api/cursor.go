@@ -79,7 +79,7 @@ func (s *Server) proveCursor(ctx context.Context, after cursor) (State, error) {
 	switch {
 	case failure == nil:
 		return proven, err
-	case failure.Code == client.CodeUnavailable && s.isDiscarded(after.position.Height, state):
+	case failure.Code == client.CodeUnavailable && s.isDiscarded(ctx, after.position.Height, state):
 		// The block's ID may be gone for good, so its epoch is all that can be compared.
 		if findEpoch(state, starts, after.position.Height) == after.position.Epoch {
 			return state, nil
@@ -97,11 +97,11 @@ func (s *Server) proveCursor(ctx context.Context, after cursor) (State, error) {
 	return State{}, newCursorError(state, after, common, "a recovery or a restore has replaced the chain of the cursor")
 }
 
-func (s *Server) isDiscarded(height uint64, state State) bool {
+func (s *Server) isDiscarded(ctx context.Context, height uint64, state State) bool {
 	if height == 0 || height > state.AcceptedHeight {
 		return false
 	}
-	_, _, err := s.backend.ReadHeader(height)
+	_, _, err := s.backend.ReadHeader(ctx, height)
 	return errors.Is(err, ErrPruned)
 }
 

@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"rowena.example/snownet/internal/chain"
+)
 
 // Limits on one request. Input past them gets a 4xx status.
 const (
@@ -37,6 +41,10 @@ const (
 	// Those that wait for peers have second limits of these sizes.
 	maxLookups           = 64
 	maxLookupsPerRequest = 32
+	// maxLookupWorkers bounds the goroutines that wait for those, beyond one for each request.
+	maxLookupWorkers = 512
+	// maxSmallChecks requests with a small body wait for turns at a time, so that thousands do not delay the streams.
+	maxSmallChecks = 64
 
 	// maxTransferStreams is halved with a low limit on connections. A stream that has had no valid
 	// transfer to answer for minStreamIdleTime makes way for a new one.
@@ -47,15 +55,19 @@ const (
 	// free waiters: 26,214 if it is alone. That leaves most of its share of the waiters to new transfers.
 	minLookupQueueLength = 1024
 	lookupQueueDivisor   = 4
-	// A block stream, a block read and a body over smallBodyBytes each hold about 1 MB at most.
+	// A block of over smallBlockTransfers holds up to 550 bytes for each until its client has read it. Such
+	// blocks have maxLargeBlockTransfers together. A stream loses its share if it reads under minBlockBytesPerIdleTime.
+	smallBlockTransfers, maxLargeBlockTransfers = 1024, 4 * chain.DefaultBlockTransfers
+	minBlockBytesPerIdleTime                    = 256 << 10
+	// Beyond that, a block stream, a block read and a body over smallBodyBytes each hold about 0.5 MB at most.
 	// Block streams and block reads that need peers each have a second limit of the same size.
 	maxBlockStreams = 64
 	maxBlockReads   = 32
 	maxLargeBodies  = 32
 	// An account page holds about 7 MB.
 	maxAccountPages = 4
-	// A read of traces holds under 1 MB.
-	maxTraceReads = 8
+	// A read of traces or of the metrics holds under 1 MB.
+	maxTraceReads, maxMetricReads = 8, 4
 )
 
 // Timeouts. A connection that exceeds one of the first four is closed.

@@ -15,6 +15,24 @@ type connection struct {
 	// turnSize is how many transfers it may check in one turn of the checkBudget. It grows with the
 	// valid ones, so a connection that is new or wastes its turns takes little from the others.
 	turnSize int
+	// requestSlots belongs to the handler's goroutine.
+	requestSlots []*slot
+}
+
+// holdForRequest keeps held until releaseRequestSlots.
+func (c *connection) holdForRequest(held *slot) { c.requestSlots = append(c.requestSlots, held) }
+
+func (c *connection) setRequestSlotsIdle() {
+	for _, held := range c.requestSlots {
+		held.setIdle(true)
+	}
+}
+
+func (c *connection) releaseRequestSlots() {
+	for _, held := range c.requestSlots {
+		held.release()
+	}
+	c.requestSlots = nil
 }
 
 // CloseWrite lets net/http half-close the connection after an error response, so that the unread rest of

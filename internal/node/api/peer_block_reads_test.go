@@ -29,12 +29,12 @@ type silentPeerBackend struct {
 
 func (b *silentPeerBackend) StoresBlock(height uint64) bool { return height > 1 }
 
-func (b *silentPeerBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+func (b *silentPeerBackend) ReadBlock(ctx context.Context, height uint64) (chain.ExecutedBlock, error) {
 	if !b.StoresBlock(height) {
 		b.waitingCount.Add(1)
 		<-b.ctx.Done()
 	}
-	return b.Backend.ReadBlock(height)
+	return b.Backend.ReadBlock(ctx, height)
 }
 
 // checkLocalReadBesidePeerReads asserts that read gets the stored block 2 while slotCount reads of block 1 wait for a silent peer.
@@ -84,11 +84,11 @@ type prunedHeaderBackend struct {
 
 func (*prunedHeaderBackend) StoresBlock(uint64) bool { return false }
 
-func (b *prunedHeaderBackend) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
+func (b *prunedHeaderBackend) ReadHeader(ctx context.Context, height uint64) (chain.Header, chain.Hash, error) {
 	if height == 2 {
 		<-b.ctx.Done()
 	}
-	return b.Backend.ReadHeader(height)
+	return b.Backend.ReadHeader(ctx, height)
 }
 
 func TestHeaderStreamFlushesBeforeItWaitsForAPeer(t *testing.T) {

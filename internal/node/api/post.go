@@ -32,7 +32,7 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 		u.delayForInvalid()
 		return err
 	}
-	u.submitTransfers(waiters)
+	runOnNewStack(func() { u.submitTransfers(waiters) })
 	results, failure := u.collectResults(waiters, wait, isBatch)
 	view := u.getChainView(s.getCurrentState().State)
 	for index := range results {
@@ -85,7 +85,24 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 	} else if err != nil {
 		return nil, false, newIncompleteBodyError(len(body))
 	}
-	receivedAt := time.Now()
+	receivedAt, releaseCheck := time.Now(), func() {}
+	if upload == u.connection.slot {
+		if err := u.server.smallChecks.Acquire(u.ctx, 1); err != nil {
+			return nil, false, err
+		}
+		releaseCheck = func() { u.server.smallChecks.Release(1) }
+	}
+	runOnNewStack(func() {
+		defer releaseCheck()
+		waiters, isBatch, err = u.checkBody(body, receivedAt)
+	})
+	if err != nil {
+		return nil, isBatch, err
+	}
+	return waiters, isBatch, u.reserveResults(len(waiters))
+}
+
+func (u *submitter) checkBody(body []byte, receivedAt time.Time) (waiters []*waiter, isBatch bool, err error) {
 	var members [][]byte
 	var splitErr error
 	if err := cmp.Or(u.server.budget.runTurn(u.ctx, func() { members, isBatch, splitErr = splitBody(body) }), splitErr); err != nil {
@@ -107,7 +124,7 @@ func (u *submitter) readWaiters(writer http.ResponseWriter, request *http.Reques
 		}
 		waiters = append(waiters, checked...)
 	}
-	return waiters, isBatch, u.reserveResults(len(waiters))
+	return waiters, isBatch, nil
 }
 
 // reserveResults accounts for the memory of a large batch until its answer is written. An eviction ends

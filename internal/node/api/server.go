@@ -72,14 +72,18 @@ type Server struct {
 	waiters      *waiterTable
 	// budget is for submissions, readBudget for blocks and other large reads, and statusBudget for the status, which must not wait for either.
 	budget, readBudget *checkBudget
-	statusBudget       LookupBudget
-	largePages         *semaphore.Weighted
-	streamTurnFactor   int
-	counters           struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
+	// Every request waits for requestBudget, and every read with a small answer then for smallReadBudget.
+	// The cost of a read of the network grows with the roster, so it has its own budget.
+	requestBudget, smallReadBudget, networkBudget *checkBudget
+	statusBudget                                  LookupBudget
+	largePages, smallChecks                       *semaphore.Weighted
+	lookupQueueCount                              atomic.Int64
+	streamTurnFactor                              int
+	counters                                      struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
-	statementReads, statementStreams, traceReads                                                *concurrencyLimit
-	blockStreams, peerBlockStreams, blockReads, peerBlockReads                                  *concurrencyLimit
+	statementReads, statementStreams, traceReads, metricReads                                   *concurrencyLimit
+	blockStreams, peerBlockStreams, blockReads, peerBlockReads, largeBlocks                     *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -95,8 +99,10 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		name: config.Name, verify: config.Verify, backend: config.Backend, access: config.Access, findValidatorName: config.FindValidatorName, listBlockTraces: config.ListBlockTraces, logger: config.Logger, router: http.NewServeMux(),
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
-		statusBudget: NewLookupBudget(runtime.GOMAXPROCS(0)), largePages: semaphore.NewWeighted(maxLargePages),
+		requestBudget: newCheckBudget(runtime.GOMAXPROCS(0)), smallReadBudget: newCheckBudget(runtime.GOMAXPROCS(0)), networkBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
+		statusBudget: NewLookupBudget(runtime.GOMAXPROCS(0)), largePages: semaphore.NewWeighted(maxLargePages), smallChecks: semaphore.NewWeighted(maxSmallChecks),
 		traceReads:       newConcurrencyLimit("trace reads", maxTraceReads, minRequestIdleTime),
+		metricReads:      newConcurrencyLimit("metric reads", maxMetricReads, minRequestIdleTime),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
 		connections:      newConcurrencyLimit("connections", connectionLimit, minConnectionIdleTime),
 		lookups:          newLookupLimit("look-ups of settled nonces"),
@@ -109,6 +115,7 @@ func NewServer(config Config) *Server {
 		peerBlockReads:   newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
 		largeBodies:      newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
 		batchResults:     newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
+		largeBlocks:      newConcurrencyLimit("transfers of large blocks", maxLargeBlockTransfers, minRequestIdleTime),
 		accountPages:     newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	s.transferStreams.sharesTime, s.streamTurnFactor = true, min(max(config.ThreadCount, 1), maxStreamTurnFactor)
@@ -187,9 +194,11 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	s.counters.requests.Add(1)
 	// Before it sends a response, net/http waits for any request body that the handler has not read.
 	// Only the handlers of POST read one, and their responses without it are small enough to stay buffered.
-	held := getConnection(request.Context()).slot
-	held.setIdle(request.ContentLength != 0 && request.Method != http.MethodPost)
-	defer held.setIdle(true)
+	carrier := getConnection(request.Context())
+	carrier.slot.setIdle(request.ContentLength != 0 && request.Method != http.MethodPost)
+	defer carrier.slot.setIdle(true)
+	defer carrier.releaseRequestSlots()
+	s.requestBudget.waitAndCharge(requestCost)
 	writer.Header().Set("Accepted-Height", strconv.FormatUint(s.getState().AcceptedHeight, 10))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	endRequest, err := s.authorizeRequest(writer, request)

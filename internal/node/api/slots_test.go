@@ -42,7 +42,7 @@ func (stalledBackend) DescribePending(payments []chain.Payment) []PendingState {
 
 func (stalledBackend) StoresBlock(uint64) bool { return true }
 
-func (stalledBackend) ReadBlock(height uint64) (chain.ExecutedBlock, error) {
+func (stalledBackend) ReadBlock(_ context.Context, height uint64) (chain.ExecutedBlock, error) {
 	return chain.ExecutedBlock{Block: chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, nil)}, nil
 }
 
@@ -70,12 +70,16 @@ func (p *pipeServer) Close() error   { close(p.accepted); return nil }
 func (p *pipeServer) Addr() net.Addr { return new(net.TCPAddr) }
 
 func runWithPipeServer(t *testing.T, test func(*testing.T, *pipeServer)) {
+	runWithPipeBackend(t, stalledBackend{}, test)
+}
+
+func runWithPipeBackend(t *testing.T, backend Backend, test func(*testing.T, *pipeServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		var seed keys.Seed
 		accounts := seed.BuildAccounts(2, func(uint32) uint64 { return 1 })
 		genesis, err := chain.NewGenesis(chain.DefaultParameters(), accounts, []chain.Validator{{ID: 1, Name: "n0", Site: "site0"}})
 		require.NoError(t, err)
-		server := NewServer(Config{Genesis: genesis, Accounts: accounts, Verifier: signature.NewVerifier(genesis.Hash, accounts), Backend: stalledBackend{}})
+		server := NewServer(Config{Genesis: genesis, Accounts: accounts, Verifier: signature.NewVerifier(genesis.Hash, accounts), Backend: backend, Metrics: http.NotFoundHandler()})
 		server.PublishState(State{Health: client.HealthServing, ServesReads: true})
 		p, served := &pipeServer{server, t, keys.NewSigner(seed, genesis.Hash), make(chan net.Conn)}, make(chan error)
 		go func() { served <- server.Serve(t.Context(), p) }()

@@ -179,6 +179,7 @@ func (t *transferStream) checkLines(line []byte, reader *bufio.Reader, receivedA
 	if turnSize == maxTurnSize {
 		turnSize *= t.server.streamTurnFactor
 	}
+	turnSize = t.server.budget.limitTurnSize(turnSize)
 	for lineCount := 1; ; lineCount++ {
 		isTooLong := len(line) > maxLineBytes
 		if t.lineCount == 0 {

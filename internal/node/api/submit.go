@@ -127,12 +127,20 @@ func (u *submitter) startLookups(settled []*waiter) {
 func (u *submitter) enqueueLookups(queue *lookupQueue, waiters ...*waiter) {
 	queue.waiters = append(queue.waiters, waiters...)
 	startedCount := 0
-	for workerIndex, isRunning := range queue.isWorkerRunning {
+	for workerIndex, isRunning := range queue.isWorkerRunning[:u.server.countWorkersPerQueue()] {
 		if !isRunning && startedCount < len(waiters) {
 			queue.isWorkerRunning[workerIndex], startedCount = true, startedCount+1
+			if workerIndex == 0 {
+				u.server.lookupQueueCount.Add(1)
+			}
 			u.workers.Go(func() { u.runLookups(queue, workerIndex) })
 		}
 	}
+}
+
+// countWorkersPerQueue divides maxLookupWorkers among the queues that have a look-up.
+func (s *Server) countWorkersPerQueue() int {
+	return min(max(maxLookupWorkers/max(int(s.lookupQueueCount.Load()), 1), 1), maxLookupsPerRequest)
 }
 
 // runLookups restarts the timeout of the look-ups in queue whenever one completes, in a batch for up to maxWait.
@@ -166,7 +174,7 @@ func (u *submitter) runLookups(queue *lookupQueue, workerIndex int) {
 	}
 }
 
-// takeLookup removes a look-up from queue. If there is none, the calling worker must end.
+// takeLookup removes a look-up from queue. If it returns nil, the calling worker must end.
 //
 // Local look-ups keep their order. Of those at peers, worker 0 takes the oldest, and the others spread evenly over the next maxBatchSize.
 // Adjacent transfers are usually in one block, whose download answers them all, so workers on adjacent transfers would wait for the same block.
@@ -175,7 +183,11 @@ func (u *submitter) takeLookup(queue *lookupQueue, workerIndex int) *waiter {
 	defer u.mutex.Unlock()
 	if len(queue.waiters) == 0 {
 		queue.waiters = nil
-		queue.isWorkerRunning[workerIndex] = false
+	}
+	if len(queue.waiters) == 0 || workerIndex >= u.server.countWorkersPerQueue() {
+		if queue.isWorkerRunning[workerIndex] = false; workerIndex == 0 {
+			u.server.lookupQueueCount.Add(-1)
+		}
 		return nil
 	}
 	index := 0

@@ -15,11 +15,9 @@ func (s *Server) listTraces(ctx context.Context, heights *traceRange) (*response
 	if heights.From > heights.To || heights.To-heights.From >= client.MaxTracedHeights {
 		return nil, newMalformedError("from %d and to %d must name 1 to %d heights", heights.From, heights.To, client.MaxTracedHeights)
 	}
-	held, err := s.traceReads.acquireForRequest(ctx)
-	if err != nil {
+	if err := s.traceReads.acquireForRequest(ctx); err != nil {
 		return nil, err
 	}
-	defer held.setIdle(true) // The rest is the client's reading.
 	traces := client.BlockTraces{Name: s.name, Traces: []client.BlockTrace{}, AcceptedHeight: s.getState().AcceptedHeight}
 	if s.listBlockTraces != nil {
 		traces.Traces = append(traces.Traces, s.listBlockTraces(heights.From, heights.To)...)

@@ -228,7 +228,7 @@ func (n *Node) CountUndecidedKeys(account uint32) (count int) {
 }
 
 // ReadBlock implements api.Backend.
-func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
+func (n *Node) ReadBlock(_ context.Context, height uint64) (block chain.ExecutedBlock, err error) {
 	n.update(func() {
 		if err = n.lookupError; err != nil {
 			return
@@ -241,8 +241,8 @@ func (n *Node) ReadBlock(height uint64) (block chain.ExecutedBlock, err error) {
 }
 
 // ExtendStatement implements api.Backend.
-func (n *Node) ExtendStatement(_ context.Context, statement *chain.Statement) error {
-	block, err := n.ReadBlock(statement.Next.Height)
+func (n *Node) ExtendStatement(ctx context.Context, statement *chain.Statement) error {
+	block, err := n.ReadBlock(ctx, statement.Next.Height)
 	if err != nil {
 		return err
 	}
@@ -256,8 +256,8 @@ func (n *Node) StoresBlock(height uint64) (isStored bool) {
 }
 
 // ReadHeader implements api.Backend.
-func (n *Node) ReadHeader(height uint64) (chain.Header, chain.Hash, error) {
-	block, err := n.ReadBlock(height)
+func (n *Node) ReadHeader(ctx context.Context, height uint64) (chain.Header, chain.Hash, error) {
+	block, err := n.ReadBlock(ctx, height)
 	if err != nil {
 		return chain.Header{}, chain.Hash{}, err
 	}
