@@ -46,9 +46,13 @@ func (c *Chain) advanceDecision(parent *Node, policy Policy) {
 		return
 	}
 	for _, node := range c.tree.rejected { // A block can be rejected before its parent arrives.
-		if c.isOwnedChild(parent, node) && !node.HasUnknownRules() && c.syncRejection(node) {
+		if !c.isOwnedChild(parent, node) || node.HasUnknownRules() {
+			continue
+		}
+		if c.syncRejection(node) {
 			parent.decision.RejectOwnedChild(node.ID)
 		}
+		parent.decision.VoidForgoneChild(node.ID, c.getVetoSize(height))
 	}
 	parent.decision.WeighEvidence(c.GetQuorumSize(height), false)
 	// A vote for a rival would keep the validator from locking the owned child, once that is verified.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 var errInvalidSignature = errors.New("a transfer's signature is invalid")
@@ -43,6 +44,10 @@ func (c *Chain) syncRejection(node *Node) (isDurable bool) {
 		node.rejectionBatch, c.log.rejectionBatch = c.log.batchCount+1, c.log.batchCount+1
 	}
 	return node.rejectionBatch <= c.log.batchCount-uint64(len(c.log.unsynced))
+}
+
+func (c *Chain) getVetoSize(height uint64) int {
+	return snow.GetVetoSize(c.step.Parameters.Theta, c.state.Roster.GetSize(height))
 }
 
 // recheckSignatures rejects node if an earlier process diverged over its signatures, and this release does too.

@@ -6,15 +6,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/protocol/consensus"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/parttest"
+	"rowena.example/snownet/internal/protocol/snow"
 )
 
 const firstBuild, secondBuild = 2, 4
 
 // holdOwnedBlock returns a validator of firstBuild that is verifying an owned block, and its log so far.
 func holdOwnedBlock(t *testing.T) (v *parttest.Validator, owned *chain.Block, records []chain.Record) {
-	v = parttest.New(t, 6)
+	v = parttest.New(t, 5)
 	v.Chain.SetBuild(firstBuild)
 	parent := v.AttachBlock(v.BuildBlock(v.Chain.GetRoot(), chain.Header{}))
 	owned = v.BuildBlock(parent, chain.Header{Flags: chain.FlagOwned}, chain.Transfer{})
@@ -24,7 +27,7 @@ func holdOwnedBlock(t *testing.T) (v *parttest.Validator, owned *chain.Block, re
 
 // restartAndVerify replays records on build, whose check of owned's signatures gives isValid.
 func restartAndVerify(t *testing.T, build uint64, records []chain.Record, owned *chain.Block, isValid bool) *parttest.Validator {
-	v := parttest.New(t, 6)
+	v := parttest.New(t, 5)
 	v.Chain = consensus.New(v.Context, v.Chain.GetState())
 	v.Chain.SetBuild(build)
 	for _, record := range records {
@@ -78,4 +81,36 @@ func TestBuildThatReportedABlockNeverBacksIt(t *testing.T) {
 	require.False(t, restarted.Chain.FindNode(owned.ID).IsAttached(), "reported and backed")
 	require.True(t, isReportedInvalid(restarted, owned))
 	require.True(t, restartAndVerify(t, secondBuild, records, owned, true).Chain.FindNode(owned.ID).IsAttached())
+}
+
+// Of five, four are a quorum and one may have forgotten its lock. So three must have forgone the block.
+func TestBackerVotesForARivalOnlyOnceNoQuorumCanHaveLockedTheForgery(t *testing.T) {
+	for name, test := range map[string]struct {
+		editThirdReport func(voteState *snow.VoteState)
+		isValidHere     bool
+		expectedVote    bool
+	}{
+		"three have forgone it":                {func(*snow.VoteState) {}, false, true},
+		"it is valid here":                     {func(*snow.VoteState) {}, true, false},
+		"the third has not voted":              {func(s *snow.VoteState) { s.Vote = snow.Choice{} }, false, false},
+		"the third locked it on another build": {func(s *snow.VoteState) { s.Lock = s.Rejected }, false, false},
+		"the third does not find it invalid":   {func(s *snow.VoteState) { s.Rejected = snow.Choice{} }, false, false},
+	} {
+		v, owned, records := holdOwnedBlock(t)
+		v.Chain.ConfirmVerified(owned.ID, true)
+		v.Chain.Advance(v)
+		v = restartAndVerify(t, firstBuild, append(records, v.SyncLog().Records...), owned, test.isValidHere)
+		rival := v.AttachBlock(v.BuildBlock(v.Chain.FindNode(owned.Parent), chain.Header{}))
+		for slot := roster.Slot(1); slot <= 3; slot++ {
+			voteState := snow.VoteState{Preferred: rival.ID, Vote: snow.Choice{Ballot: 1, Child: rival.ID}, Rejected: snow.Choice{Child: owned.ID}}
+			if slot == 3 {
+				test.editThirdReport(&voteState)
+			}
+			v.Chain.Observe(slot, &message.Branch{FromHeight: owned.Height, Parent: owned.Parent, VoteStates: []snow.VoteState{voteState}})
+		}
+		v.Chain.Advance(v)
+		v.SyncLog()
+		require.Equal(t, test.expectedVote, v.Chain.BuildBranch(owned.Height, nil).VoteStates[0].Vote.Child == rival.ID, name)
+		require.False(t, isReportedInvalid(v, owned), name)
+	}
 }

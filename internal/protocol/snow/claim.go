@@ -19,6 +19,8 @@ const (
 	Voted ClaimKind = iota
 	Locked
 	rejected
+	// forgone is backed by those rejecters of the owned child that have never locked it, and never will.
+	forgone
 )
 
 // claim is a statement that stays true of a validator once it is true, and the validators known to back it.

@@ -28,7 +28,7 @@ const StarvedPosition = 0
 // Decision is one validator's state for the children of one block.
 //
 // Invariants: vote and lock only move to higher ballots, lock.Ballot <= vote.Ballot, and a new vote
-// or lock names a child that was added. highestLock is below lock only if a quorum rejects lock.
+// or lock names a child that was added. highestLock is below lock only if lock is void.
 type Decision struct {
 	parameters *chain.Parameters
 	// firstOpenBallot is the lowest ballot that is won by votes. Below it, ballot 0 belongs to the owned child.
@@ -39,7 +39,7 @@ type Decision struct {
 
 	vote, lock, highestLock  Choice
 	durableVote, durableLock Choice
-	// rejectedChoice is the owned child if it is invalid here, and voidChoice if a quorum says so.
+	// rejectedChoice is the owned child if it is invalid here, and voidChoice if no quorum can lock it.
 	rejectedChoice, voidChoice Choice
 	// isRestored says that an earlier process may have reported a first round. Peers keep the best tally
 	// that they hear, so a second one would bias their tests.
@@ -80,6 +80,20 @@ func (d *Decision) AddChild(id chain.Hash, position uint32, isOwned bool) {
 
 // RejectOwnedChild notes that the owned child is invalid here.
 func (d *Decision) RejectOwnedChild(id chain.Hash) { d.rejectedChoice = Choice{0, id} }
+
+// VoidForgoneChild ignores the lock on the owned child id, which is invalid here, once vetoSize members have forgone it.
+// No quorum has then locked it, or ever will. Unlike a quorum of rejecters, that needs no report from those that backed it.
+func (d *Decision) VoidForgoneChild(id chain.Hash, vetoSize int) {
+	if owned := (Choice{0, id}); d.firstOpenBallot > 0 && d.claims.getBackers(forgone, owned).Count() >= vetoSize {
+		d.voidOwnedChild(owned)
+	}
+}
+
+func (d *Decision) voidOwnedChild(owned Choice) {
+	if d.voidChoice = owned; d.highestLock == owned {
+		d.highestLock = Choice{}
+	}
+}
 
 // RestoreVote reinstates a vote from the log, before its child is added.
 func (d *Decision) RestoreVote(vote Choice) { d.vote, d.durableVote, d.isRestored = vote, vote, true }
@@ -191,6 +205,9 @@ func (d *Decision) Observe(slot roster.Slot, voteState *VoteState) {
 	}
 	d.claims.addBacker(rejected, voteState.Rejected, slot)
 	d.claims.addBackers(rejected, voteState.Rejected, voteState.Rejecters)
+	if !voteState.Lock.IsSet() && voteState.Vote.Ballot >= d.firstOpenBallot && voteState.Vote.IsSet() { // Nobody locks below its vote.
+		d.claims.addBacker(forgone, voteState.Rejected, slot)
+	}
 }
 
 // AddBackers records that somebody has voted or locked choice, and that the validators in backers durably have.
@@ -280,9 +297,7 @@ func (d *Decision) WeighEvidence(quorumSize int, allowsShortcut bool) {
 			d.highestLock = candidate.Choice
 		case candidate.kind == rejected && candidate.backers.Count() >= quorumSize:
 			// Faulty releases are a minority, so the child is invalid and no quorum can lock it.
-			if d.voidChoice = candidate.Choice; d.highestLock == d.voidChoice {
-				d.highestLock = Choice{}
-			}
+			d.voidOwnedChild(candidate.Choice)
 		}
 	}
 	d.test.hasChanged = false

@@ -20,7 +20,8 @@
 //  6. A process marks at most one child of a parent as owned, even if that child was lost. A restarted proposer owns
 //     nothing.
 //  7. After a rollback, a validator may hold a lock of ballot 0 on a block that it now finds invalid. It keeps and
-//     serves that block, and ignores the lock only once a quorum reports the block invalid.
+//     serves that block, and ignores the lock only once a quorum reports the block invalid, or GetVetoSize members
+//     report that, and a vote in a later ballot without any lock.
 //
 // # The pooled test
 //
