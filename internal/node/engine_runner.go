@@ -182,10 +182,9 @@ func (r *engineRunner) receiveDatagrams(datagrams []p2p.Datagram) {
 
 func (r *engineRunner) receiveMessage(received p2p.Message) {
 	r.step(func(e *engine.Engine, now time.Duration) {
-		switch r.forwardedAt = received.SentAt; {
-		case received.Tail != nil:
+		if r.forwardedAt = received.SentAt; received.Tail != nil {
 			e.ReceiveChunk(now, received.From, received.Payload, received.Tail)
-		case r.epochFilter.admitMessage(received.From, received.Payload):
+		} else {
 			e.ReceiveMessage(now, received.From, received.Payload)
 		}
 	})

@@ -37,11 +37,8 @@ type epochFilter struct {
 	claims map[chain.ValidatorID]epochClaim
 }
 
-// readPacketEpoch returns the epoch in payload's header, or 0 for a block, which has none.
+// readPacketEpoch returns the epoch in the header of the datagram payload.
 func readPacketEpoch(payload []byte) uint32 {
-	if message.IsBlock(payload) {
-		return 0
-	}
 	reader := wire.NewReader(payload)
 	_, epoch := message.ReadHeader(&reader)
 	return epoch
@@ -71,17 +68,6 @@ func (f *epochFilter) admitDatagram(datagram p2p.Datagram) bool {
 	}
 	f.claims[peer] = claim
 	return true
-}
-
-// admitMessage returns false if a stream message repeats the refuted claim of peer's datagrams.
-func (f *epochFilter) admitMessage(peer chain.ValidatorID, payload []byte) bool {
-	epoch := readPacketEpoch(payload)
-	if epoch <= f.ownEpoch.Load() {
-		return true
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return !f.claims[peer].isRefuted || f.claims[peer].epoch != epoch
 }
 
 // selectOpenClaims returns up to maxEpochChecks unrefuted claims, and deletes those of at most ownEpoch.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -15,13 +14,13 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/node/statesync"
 	"rowena.example/snownet/internal/platform/clock"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/protocol/engine"
 	"rowena.example/snownet/internal/protocol/message"
 )
 
+// buildEpochPacket returns a query as release 4 sends it, whose epoch counts without a proof.
 func buildEpochPacket(epoch uint32) []byte {
-	return message.FetchRequest{}.AppendEncoded(message.AppendHeader(nil, message.KindFetch, epoch), 0)
+	return new(message.Query).AppendEncoded(message.AppendHeader(nil, message.KindQuery, epoch), message.MaxDatagramSize)
 }
 
 func TestLaterEpochStopsANodeUntilItsSenderDeniesIt(t *testing.T) {
@@ -57,13 +56,10 @@ func checkEpochDenial(t *testing.T, isDeniedByHead bool) {
 		}
 	})
 	node.waitForStatus("it abstains after three confirmations", func(status client.Status) bool { return replyCount.Load() >= 3 && !status.Voting })
-	// The peer has invented a block of that epoch, so it looks like the survivor of a recovery.
-	var violation error
-	if status := node.waitForStatus("three more confirmations", func(client.Status) bool { return replyCount.Load() >= 6 }); !status.Voting {
-		require.Contains(t, status.Reason, "recovered into epoch 1")
-		violation = errors.New("the node does not vote: " + status.Reason)
-	}
-	knownissue.ExpectFailure(t, "confirmed-false-epoch", violation)
+	// The peer names a block outside the node's chain, as a survivor of release 4 does.
+	status := node.waitForStatus("three more confirmations", func(client.Status) bool { return replyCount.Load() >= 6 })
+	require.False(t, status.Voting)
+	require.Contains(t, status.Reason, "recovered into epoch 1")
 
 	if acceptedHead.Epoch = 1; isDeniedByHead {
 		repliedHead.Store(&acceptedHead)
@@ -104,9 +100,9 @@ func TestDenialCoversOnlyOneEpochOfOneProcess(t *testing.T) {
 		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 11}, 0, false), "a denial by another process")
 		require.False(t, filter.refuteClaim(peer, claim, statesync.ProcessEpoch{RecordVersion: 10, GreatestEpoch: 1}, 0, false), "an overstated later epoch")
 		require.True(t, filter.refuteClaim(peer, claim, denial, 0, false))
-		require.False(t, filter.admitDatagram(claimed) || filter.admitMessage(peer, claimed.Payload))
+		require.False(t, filter.admitDatagram(claimed))
 
-		require.True(t, filter.admitDatagram(other) && filter.admitMessage(peer, other.Payload), name)
+		require.True(t, filter.admitDatagram(other), name)
 		require.False(t, filter.refuteClaim(peer, claim, denial, 0, false), "a late denial after %s", name)
 	}
 }

@@ -1,6 +1,6 @@
 # A canary's false claim stops the nodes that restart
 
-Found by a model that tried to break the fix for [single peers' claims](bug-one-peer-closes-gates.md). **Part of it is open.**
+Found by a model that tried to break the fix for [single peers' claims](bug-one-peer-closes-gates.md).
 
 **How it shows.** One of five validators overstates the votes that it has heard. After `down` and `up`, the other four stall, also once it is killed and they have restarted again.
 
@@ -16,10 +16,19 @@ That adds two kinds of datagram, sent only during a dispute. Release 2 counts th
 **Second fix.** A reply with an invalid receipt used to be ignored. A correct peer reads its claim from those same bytes, so with an invalid receipt it claims nothing, and its next answer would retract the claim anyway.
 Such a reply now counts as a receipt of no vote. Only a faulty witness loses by that, and the gate already opens when a witness is down.
 
-**What is left.** A claimant that stops within the round trip after its claim, or never replies, looks like a witness whose reply was lost. The stall is then the safe outcome.
+**Third fix.** A claimant that never replied still looked like a witness whose reply was lost. On real processes, one such node of five kept the four others from voting after their restart.
+Now every answer ends with the receipt, and the asker reads the sequence from that instead of the claim. The same four nodes vote at once.
+
+**Why it is safe.** Such an answer is an answer and its receipt's reply that arrive together, which could always happen. So no state is new.
+We considered sending the receipt only if it is above the query's sequence. But an answer to a later process can reach a machine that was restored with its memory, and would then hide the lost votes.
+We also considered recognizing the sender's release by its published profile. That can be a previous process's, so a witness that was rolled back would be ignored. The packet itself [says whether it has a proof](bug-false-epoch.md).
+
+**Cost.** 31 bytes in each answer, which in a roster of over 500 displace 16 heartbeats.
+
+**What is left.** A claimant of release 4 sends no proof. If it does not reply either, it sends exactly what a correct witness of that release sends whose replies are lost, so its claim holds.
 
 **Remedy.** `snownet restart NAME --to-release RELEASE` on the canary, whose next answers retract the claim. The command at first refused to stop a running canary, for lack of a quorum. A rollback of a node that stalled peers name as the claimant now proceeds (`TestOnlyARollbackOfTheClaimantProceedsThroughADispute`).
 On real processes it ends the stall with the canary running, with it killed, and after the other nodes had restarted again.
 
-**Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` passes with valid and with invalid receipts. Without replies it is the expected failure `false-claim-outlasts-restart`, and `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
+**Tests.** In the simulator, `TestFalseClaimOfLostVotesDoesNotStopRestartedNodes` fails without the third fix if no reply arrives. For a claimant of release 4, `TestRollbackEndsTheStallOverAFalseClaimOfLostVotes` checks the remedy.
 `TestBlockLevelRestoreOfAQuorumAcceptsNoRivalWhileOneWitnessObjects` fails with the dismissal.

@@ -17,6 +17,20 @@ A correct process never gives that reply. The version of the sender's record tie
 A block's ID fixes its epoch, and a survivor's block is in no chain of an earlier epoch. If the asker's own chain has that block, the claim is refuted by hashes, whatever the sender says. Evidence in the same reply
 cannot be late, which was the objection to demanding the epoch's first block.
 
-**What is left.** A sender that names a block outside the asker's chain, or does not reply, is indistinguishable from a survivor. That stall ends with its rollback or stop, and is the expected failure `confirmed-false-epoch` in the first test below.
+**Third fix.** A model that read these arguments objected that they hold only for these messages. On real processes, one node of five with a wrong epoch in its engine and a wrong block ID in its reply stopped the other four, also after their restart.
+Now the claim carries its proof. An answer to a query from an earlier epoch ends with the ID and the header of its sender's last decided block. The claim counts only if that header hashes to that ID and has that epoch.
+A query from a later epoch counts for nothing, and is met with a query, at most four times a second. No other kind of packet raises a claim. The same four nodes now serve throughout.
 
-**Tests.** `TestLaterEpochStopsANodeUntilItsSenderDeniesIt` and `TestDenialCoversOnlyOneEpochOfOneProcess` in `node`. The first replaces the simulator's expected failure, since the simulator has no calls.
+**Why it is safe.** An unproven packet is treated as lost, which the fault model allows at any time. A correct survivor's answer has its proof in the same datagram, so it stops the asker as early as before, whatever happens to its streams.
+A survivor that only sends queries stops the asker one round trip later. One that lacks the header, as just after a snapshot, answers in the format of release 4 and is believed.
+A faulty node cannot supply the proof by a wrong decoding or encoding: it would need a decided block of a later epoch, and only `recover` and `restore` build the first of those.
+
+**Rejected: an epoch signed by the operator.** Release 4's `recover` signs nothing and may still be run, so a missing signature would prove nothing. A signature would also have to outlast rotations, and reach every node that joins. Every recovery by every release leaves a header.
+
+**Cost.** One byte in each query, which release 4 ignores: heartbeats have an even size, and it drops an odd last byte. Only such a query gets a proof in its answer.
+
+**What is left.** A claim in the format of release 4 still counts until its sender denies it. A faulty node of that release sends exactly what its survivors send, so this ends only with the upgrade.
+
+**Tests.** `TestFalseEpochStopsNoPeer` in the simulator fails without the third fix. `TestLaterEpochCountsOnlyWithTheHeaderOfABlockOfThatEpoch` and `TestSurvivorOutsideTheRosterStopsTheNodeThatItQueries` in `engine` check the proof.
+`TestLaterEpochStopsANodeUntilItsSenderDeniesIt` and `TestDenialCoversOnlyOneEpochOfOneProcess` in `node` cover release 4.
+On real processes, three upgraded nodes and two of release 4 carried 15,520 transfers through restarts. Release 4 then recovered one node of either release, and the other four returned. None was seen voting in the old epoch, and all joined the new one.

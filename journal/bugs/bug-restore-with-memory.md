@@ -20,7 +20,7 @@ At the simulator's usual round trips it lost in 150 of 150 seeds. With 300 ms ad
 
 A restored proposer also keeps its process nonce, and may mark a second owned child. A validator that has not forgotten locks only one of them.
 
-**Cost.** After a pause a node votes one round trip later. In a roster under ten with a silent member, it is at least 350 ms later. The known issue `false-claim-outlasts-restart` now applies after a pause too. No format changes.
+**Cost.** After a pause a node votes one round trip later. In a roster under ten with a silent member, it is at least 350 ms later. A [false claim](bug-dispute-outlasts-canary.md) counts after a pause too. No format changes.
 
 **Tests.** `TestQuorumRestoredWithMemoryDoesNotFork` fails without the fix. `TestOneNodeRestoredWithMemoryVotesAgain` and `TestResumedNodeVotesSoonBesideAPausedFifth` guard availability.
 `TestQuorumRestoredWithMemoryAndClocksDoesNotForkBesideADistantWitness` is an expected failure of `block-level-restore`.

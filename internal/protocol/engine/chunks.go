@@ -17,7 +17,7 @@ func (e *Engine) ReceiveChunk(now time.Duration, from chain.ValidatorID, encoded
 		e.fetcher.ReportDamage(from)
 	} else if err != nil {
 		e.step.Counters.MalformedPackets++
-	} else if prefix, isAdmitted := e.admitPrefix(from, encodedPrefix[:end], chunk.Header.Epoch); isAdmitted {
+	} else if prefix, isAdmitted := e.admitPrefix(encodedPrefix[:end], chunk.Header.Epoch); isAdmitted {
 		e.fetcher.ReceiveChunk(from, prefix, chunk)
 	}
 }

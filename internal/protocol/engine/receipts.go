@@ -36,14 +36,18 @@ func (e *Engine) requestReceipt(peer chain.ValidatorID) {
 	}
 }
 
-// receiveReceipt takes an invalid receipt as one of no vote. A correct peer that has it claims none, since
-// GetHeardSequence reads the same bytes. So only a reply that does not arrive leaves a claim in force.
-func (e *Engine) receiveReceipt(from chain.ValidatorID, reply message.ReceiptReply) {
-	sequence, isValid := reply.Receipt.ReadSequence(e.step.Epoch)
+// readProvenSequence takes an invalid receipt as one of no vote. A correct peer that has it claims none, since
+// GetHeardSequence reads the same bytes.
+func (e *Engine) readProvenSequence(receipt message.Receipt) uint64 {
+	sequence, isValid := receipt.ReadSequence(e.step.Epoch)
 	if !isValid {
 		sequence = 0
 	}
+	return sequence
+}
+
+func (e *Engine) receiveReceipt(from chain.ValidatorID, reply message.ReceiptReply) {
 	if askedAt, isOwn := e.step.GetStampTime(reply.Stamp); isOwn {
-		e.gates.NoteReceipt(from, askedAt, sequence)
+		e.gates.NoteReceipt(from, askedAt, e.readProvenSequence(reply.Receipt))
 	}
 }

@@ -1,9 +1,9 @@
 // Package message encodes what engines send to each other. Integers are big-endian, and decoders
 // accept any input. A datagram is version(1) kind(1) epoch(4), followed by:
 //
-//	query      round(8) sequence(8) fromHeight(8) awaitedEvent(1) awaitedHeight(8) maxHoldMs(2) branch heartbeats
+//	query      round(8) sequence(8) fromHeight(8) awaitedEvent(1) awaitedHeight(8) maxHoldMs(2) branch heartbeats proof
 //	answer     round(8) heldNanoseconds(8) sequence(8) heardSequence(8) acceptedHeight(8)
-//	           greatestHeight(8) diskChecked(1) branch heartbeats
+//	           greatestHeight(8) diskChecked(1) branch heartbeats proof
 //	transfers  stamp(8) omittedBy(8) firstHop(1) count(4) transfer... ageMs(2)...
 //	offer      stamp(8) process(8) tipHeight(8) roundTripNanoseconds(8)
 //	ack        stamp(8) nextHeight(8) recentRoom(2) overdueRoom(2) needsVerdicts(1) count(4) refusedIndex(2)...
@@ -14,6 +14,7 @@
 //	receipt    stamp(8) in a request, and stamp(8) receipt(30) in its reply
 //	verdict    stamp(8) build(8) count(4) transfer... in a request, and stamp(8) machine(8) tag(16) in its reply
 //	forgery    blockID(32) index(4)
+//	proof      bytes, then half of their count(1). It is empty in a query, and absent from the packets of release 4
 //	branch     count(1), and unless that is 0: fromHeight(8) parent(32) vote state... then three sets for each vote state
 //
 // A stream message is a BlockPrefix and its block, a delta or a Chunk, or a transfers packet of any size. An empty message is ignored.

@@ -90,6 +90,8 @@ type Query struct {
 	Awaited    Condition
 	// Branch is empty under sampled evidence, since being sampled must not change what a peer backs.
 	Branch Branch
+	// ExpectedProof is not encoded. The receiver derives it from the packet's epoch and end.
+	ExpectedProof ProofKind
 }
 
 // AppendEncoded appends the packet's body, without heartbeats, in at most maxSize bytes.

@@ -15,6 +15,7 @@ type heldQuery struct {
 	from              chain.ValidatorID
 	round, fromHeight uint64
 	awaited           message.Condition
+	expectedProof     message.ProofKind
 	receivedAt        time.Duration
 }
 
@@ -24,7 +25,7 @@ func (p *Poller) ReceiveQuery(from chain.ValidatorID, query *message.Query) {
 	if p.step.Parameters.Evidence == chain.CountedEvidence {
 		p.observeBranch(from, &query.Branch)
 	}
-	held := heldQuery{from, query.Round, query.FromHeight, query.Awaited, p.step.Now}
+	held := heldQuery{from, query.Round, query.FromHeight, query.Awaited, query.ExpectedProof, p.step.Now}
 	if p.chain.HasReached(held.awaited) || !p.gates.CanVote() || len(p.held) == maxHeldQueries {
 		p.answerQuery(held)
 	} else {
@@ -52,7 +53,25 @@ func (p *Poller) answerQuery(held heldQuery) {
 		}
 	}
 	answer.HeldTime, answer.HeardSequence = p.step.Now-held.receivedAt, p.peers.GetHeardSequence(held.from)
-	p.sendWithHeartbeats(held.from, message.KindAnswer, answer.AppendEncoded)
+	p.sendWithHeartbeats(held.from, message.KindAnswer, answer.AppendEncoded, p.buildProof(held))
+}
+
+// emptyProof proves nothing. Unlike nil, it says that the sender's claims count only with their proofs.
+var emptyProof = []byte{}
+
+// buildProof returns nil if the asker has to believe the answer without a proof.
+func (p *Poller) buildProof(held heldQuery) []byte {
+	switch root := p.chain.GetRoot(); {
+	case held.expectedProof == message.ReceiptProof:
+		p.receipt = p.peers.GetReceipt(held.from)
+		return p.receipt[:]
+	case held.expectedProof == message.EpochProof && root.Height == 0:
+		return emptyProof
+	case held.expectedProof == message.EpochProof && p.chain.FindHeader(root) != nil:
+		return message.EncodeEpochProof(root.ID, p.chain.FindHeader(root))
+	default:
+		return nil
+	}
 }
 
 func (p *Poller) buildAnswer(round, fromHeight uint64) message.Answer {

@@ -22,6 +22,9 @@ type firstRound struct {
 	height uint64
 }
 
+// proofRequestInterval leaves most of the query rate to the rounds, however many peers state a false epoch.
+const proofRequestInterval = 250 * time.Millisecond
+
 // round is a sample that has been asked. A lost query is not retried.
 type round struct {
 	slots   []roster.Slot
@@ -55,7 +58,10 @@ type Poller struct {
 	held                       []heldQuery
 	schedule                   schedule
 	lastProbeAt, lastRecheckAt time.Duration
-	voteStates                 []snow.VoteState
+	nextProofRequestAt         time.Duration
+	// voteStates and receipt are reused for each answer.
+	voteStates []snow.VoteState
+	receipt    message.Receipt
 }
 
 // New returns a Poller without rounds.
@@ -95,7 +101,7 @@ func (p *Poller) sendRound(r *round) {
 	}
 	for _, slot := range slots {
 		if p.step.Counters.Queries++; !p.peers.IsSelf(slot) {
-			p.sendWithHeartbeats(p.peers.GetID(slot), message.KindQuery, query.AppendEncoded)
+			p.sendWithHeartbeats(p.peers.GetID(slot), message.KindQuery, query.AppendEncoded, emptyProof)
 		}
 	}
 	if slices.ContainsFunc(r.slots, p.peers.IsSelf) {
@@ -118,22 +124,38 @@ func (p *Poller) recheckClaimant() {
 	}
 	if id, found := p.gates.DrawClaimant(); found {
 		p.lastRecheckAt = p.step.Now
-		p.schedule.budget.spend(1)
-		p.step.Counters.Queries++
-		query := p.buildQuery(p.step.NewStamp(), message.Condition{})
-		p.sendWithHeartbeats(id, message.KindQuery, query.AppendEncoded)
+		p.queryPeer(id)
 	}
 }
 
+// RequestEpochProof queries a peer whose query states a later epoch, since its answer has the proof. No round
+// draws it if it is outside this node's roster.
+func (p *Poller) RequestEpochProof(id chain.ValidatorID) {
+	if p.step.Now >= p.nextProofRequestAt && p.schedule.budget.has(1) {
+		p.nextProofRequestAt = p.step.Now + proofRequestInterval
+		p.queryPeer(id)
+	}
+}
+
+func (p *Poller) queryPeer(id chain.ValidatorID) {
+	p.schedule.budget.spend(1)
+	p.step.Counters.Queries++
+	query := p.buildQuery(p.step.NewStamp(), message.Condition{})
+	p.sendWithHeartbeats(id, message.KindQuery, query.AppendEncoded, emptyProof)
+}
+
 // sendWithHeartbeats fills a packet up with heartbeats, unless those may predate a pause and so would
-// revive peers that are still behind.
-func (p *Poller) sendWithHeartbeats(to chain.ValidatorID, kind message.Kind, appendBody func([]byte, int) []byte) {
+// revive peers that are still behind. The packet ends with proof, unless that is nil.
+func (p *Poller) sendWithHeartbeats(to chain.ValidatorID, kind message.Kind, appendBody func([]byte, int) []byte, proof []byte) {
 	p.step.SendPacket(to, kind, func(buffer []byte, maxSize int) []byte {
-		start := len(buffer)
-		if buffer = appendBody(buffer, maxSize); p.gates.AwaitsFreshAnswer() {
+		end := len(buffer) + maxSize - len(proof) - 1
+		if buffer = appendBody(buffer, end-len(buffer)); !p.gates.AwaitsFreshAnswer() {
+			buffer = p.peers.AppendHeartbeats(buffer, end-len(buffer))
+		}
+		if proof == nil {
 			return buffer
 		}
-		return p.peers.AppendHeartbeats(buffer, maxSize-(len(buffer)-start))
+		return message.AppendProof(buffer, proof)
 	})
 }
 

@@ -23,10 +23,13 @@
 //
 //   - A claim of a greater height lasts until the recent answers of a quorum, or of most of a sample, are below that
 //     height.
-//   - A claim of a later epoch stops voting and reads until the claimant denies it over a stream.
-//   - A claim of a vote that the log lacks stops voting. The node asks for the claimant's receipt, which is the start
-//     of the packet with that vote, and a receipt that shows no lost vote retracts the claim. Otherwise it lasts until
-//     the node has caught up and the others have accepted 32 more blocks. It has no timeout.
+//   - A claim of a later epoch stops voting and reads. It counts only with the header and the ID of a block of that epoch.
+//   - A claim of a vote that the log lacks stops voting. It counts only with its receipt, which is the start of the
+//     packet with that vote. It lasts until the node has caught up and the others have accepted 32 more blocks, and
+//     has no timeout.
+//
+// Each answer carries its proof, so none is lost or late. Those of release 4 carry none. Their claims count until the
+// claimant denies the epoch over a stream, or replies with a receipt that shows no lost vote.
 //
 // If a quorum remembers lost votes, or 11 members that are most of those asked, the node takes a new key.
 package readiness

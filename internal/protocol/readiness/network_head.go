@@ -69,7 +69,7 @@ func (g *Gates) IsFarBehind() bool {
 	return height > g.chain.GetHorizon() || epoch > g.step.Epoch
 }
 
-// NoteEpoch records the epoch of a peer's packet.
+// NoteEpoch records the epoch that a peer claims in a query or an answer.
 func (g *Gates) NoteEpoch(from chain.ValidatorID, epoch uint32) {
 	if epoch > g.step.Epoch {
 		g.epochClaims.replace(claim{from, uint64(epoch), g.step.Now}, g.step.Now)

@@ -22,8 +22,8 @@ type degradation struct {
 	syncDelay      time.Duration
 	// minBusyShare is the least load that the node measures.
 	minBusyShare float64
-	// rewriteDatagram, unless it is nil, edits each outgoing datagram in place, like a release with another encoding.
-	rewriteDatagram func(payload []byte)
+	// rewriteDatagram, unless it is nil, returns what is sent for each outgoing datagram, like a release with another encoding.
+	rewriteDatagram func(payload []byte) []byte
 }
 
 // cutFromPeers cuts the links between n and the peers that match, in one direction or in both.

@@ -67,7 +67,7 @@ func (n *node) sendDatagram(sent engine.Datagram) {
 		return
 	}
 	if n.degradation.rewriteDatagram != nil {
-		n.degradation.rewriteDatagram(sent.Payload)
+		sent.Payload = n.degradation.rewriteDatagram(sent.Payload)
 	}
 	for isDuplicated := true; isDuplicated; isDuplicated = m.drawChance(c.network.duplication) {
 		m.sendEvent(m.getTime()+n.drawDelay(to), event{node: to, datagram: datagram{n.disk.id, m.copyPayload(sent.Payload)}})

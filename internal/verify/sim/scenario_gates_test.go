@@ -61,10 +61,11 @@ func TestFifthWithAnotherEncodingOfAnswersDoesNoLastingHarm(t *testing.T) {
 					c.runFor(4 * time.Second)
 					faulty, correct := c.nodes[:nodeCount/stoppedDivisor], c.nodes[nodeCount/stoppedDivisor:]
 					for _, n := range faulty {
-						n.degradation.rewriteDatagram = func(payload []byte) {
+						n.degradation.rewriteDatagram = func(payload []byte) []byte {
 							if message.Kind(payload[1]) == message.KindAnswer {
 								binary.LittleEndian.PutUint64(payload[offset:], binary.BigEndian.Uint64(payload[offset:]))
 							}
+							return payload
 						}
 					}
 					for range 30 {
@@ -89,11 +90,31 @@ func TestFifthWithAnotherEncodingOfAnswersDoesNoLastingHarm(t *testing.T) {
 	}
 }
 
-func TestFalseEpochEndsWithTheRollbackOrTheStopOfItsSender(t *testing.T) {
+func TestFalseEpochStopsNoPeer(t *testing.T) {
+	runScenario(t, 3, 5, func(_ *testing.T, c *Cluster) {
+		faulty, correct := c.nodes[0], c.nodes[1:]
+		faulty.degradation.rewriteDatagram = func(payload []byte) []byte {
+			payload[message.HeaderSize-1] = 1
+			return payload
+		}
+		for range 30 {
+			c.runFor(superviseInterval)
+			c.requireVoting(0, correct...)
+		}
+		restartNodes(correct)
+		c.requireVoting(5*time.Second, correct...)
+		c.requireProgress(10, 10*time.Second)
+	})
+}
+
+func TestUnprovenEpochOfRelease4EndsWithTheRollbackOrTheStopOfItsSender(t *testing.T) {
 	runScenario(t, 2, 5, func(_ *testing.T, c *Cluster) {
 		faulty := c.nodes[0]
 		for _, isRolledBack := range []bool{true, false} {
-			faulty.degradation.rewriteDatagram = func(payload []byte) { payload[message.HeaderSize-1] = 1 }
+			faulty.degradation.rewriteDatagram = func(payload []byte) []byte {
+				payload[message.HeaderSize-1] = 1
+				return removeProof(payload)
+			}
 			c.runFor(2 * time.Second)
 			if faulty.crash(); isRolledBack {
 				faulty.endDegradation()
