@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -157,6 +158,20 @@ func (g quorumGuard) checkRoster(members []string) error {
 	return nil
 }
 
+// checkSpares applies checkRoster to a roster of two with each other node. That may be its spare, which
+// is a quorum with one member until its drain ends.
+func (g quorumGuard) checkSpares(members []string) error {
+	if len(members) != 2 {
+		return nil
+	}
+	for _, node := range g.Filter(func(node inventory.NodeStatus) bool { return node.IsPresent() && !slices.Contains(members, node.Name) }) {
+		if err := g.checkRoster(append(slices.Clip(members), node.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // buildKnownInventory marks the nodes with unreadable disks as unreachable, and the destroyed ones as stopped.
 func (g quorumGuard) buildKnownInventory() inventory.Inventory {
 	known := g.Inventory
@@ -205,7 +220,7 @@ func (g quorumGuard) checkPlan(plan *Plan) error {
 				laterMembers = append(laterMembers, member.Name)
 			}
 		}
-		if err := g.checkRoster(members); err != nil {
+		if err := cmp.Or(g.checkRoster(members), g.checkSpares(members)); err != nil {
 			return err
 		}
 		if !g.MayBeQuorum(len(laterMembers), len(members)) {

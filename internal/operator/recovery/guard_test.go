@@ -64,6 +64,17 @@ func TestNoEpochStartsWhileAQuorumMayRun(t *testing.T) {
 	}
 }
 
+func TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare(t *testing.T) {
+	guard, plan := buildSituation("iuj")
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum)
+	for _, name := range []string{"n1", "n2"} {
+		guard.destroyedNodes = []string{name}
+		require.NoError(t, guard.checkPlan(plan), "%s is destroyed", name)
+	}
+	guard.destroyedNodes, guard.Nodes[2].State = nil, inventory.Drained
+	require.NoError(t, guard.checkPlan(plan), "the drain has ended")
+}
+
 func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
 	guard, plan := buildSituation("iiiuuu")
 	plan.knownEpoch = 1
