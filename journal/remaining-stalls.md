@@ -61,3 +61,13 @@ A model compared each open entry with its argument, on paper. The first heading 
 | backed-forgery-beside-lost-key | No. It is outside P3's 80%, and the fix changes the ballot rule |
 | distant-site-resumes-late | Only from a round trip of 250 ms on. Below that a combined call would save two of seven round trips |
 | late-on-saturated-cores | Only under a load above the capacity. [A slow fifth that includes the proposer](degraded-links.md#the-first-second) misses 2 s with CPU to spare. The heal at 14 validators a core was measured with a starved generator, so its cause is not separated |
+
+## After the second reading
+
+| Known issue | Result |
+| --- | --- |
+| [confirmed-false-epoch](bugs/bug-false-epoch.md), [false-claim-outlasts-restart](bugs/bug-dispute-outlasts-canary.md) | Fixed, except for a claimant of release 4. Each answer carries its proof |
+| [backed-forgery-beside-lost-key](bugs/bug-backed-forgery-beside-lost-key.md) | Fixed wherever no quorum can have locked the block |
+| [disk-loss-during-roster-change](bugs/bug-disk-loss-during-roster-change.md#two-more-attempts-that-failed) | Open. The rule for the join that was thought safe paid twice on real processes. One for the old disk forked in the simulator |
+| [lost-key-beside-stopped-fifth](bugs/bug-disk-loss-during-roster-change.md#why-a-lost-key-cannot-be-left-out-of-a-quorum) | Proved impossible for a wiped disk. For an old disk, the same attempt forked |
+| [copy-with-wiped-node](bugs/bug-copy-with-wiped-node.md) | Its proof stands: the copy sees exactly what restored nodes see beside an unmounted disk with later blocks |

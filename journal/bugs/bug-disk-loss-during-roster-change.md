@@ -40,7 +40,7 @@ And it shows that some interval after the first loss cannot survive a second, no
 
 Likewise, a change is final from some moment, and a loss just after it counts against the new roster. A protocol can only move that moment by the 3 to 5 s of the delay, as the spare does.
 
-Cases 3 and 4 are not proved impossible. We examined these rules, on paper only, and built none.
+For cases 3 and 4 we first examined these rules on paper.
 
 | Case | Rule | Why not |
 | --- | --- | --- |
@@ -50,6 +50,27 @@ Cases 3 and 4 are not proved impossible. We examined these rules, on paper only,
 | 4 | An old disk waits instead of giving up its key | It already does: three claimants are no quorum, so it keeps the key and abstains for 32 blocks. The three cannot produce those |
 | 4 | An old disk votes once its claimants intersect every quorum | It sees the same if the three claimants were restored from slightly later snapshots, and only the stopped node holds the newest blocks. That stalls now, and would fork |
 | 4 | Three of the four other keys are a quorum | Two groups of three that differ on which key is lost share one validator, and the fault model needs two. Agreeing on the lost key is the roster change that lacks its quorum |
+
+## Two more attempts that failed
+
+**The first validator decides alone** while a namesake of the second asks to join. The table above says that this cannot fork, which is true only within one epoch. We built it, and on real processes it ended case 3 within 0.4 s of the wiped node's start.
+Then we let a copy of the second host ask to join. The first validator accepted a transfer and fell silent, and the second's own disk returned. `recover` read that disk, and began an epoch without `--destroyed`, since one of two is no quorum.
+Both sides of a double-spend were accepted. Without the rule, the first stayed pending. Release 4's `recover` reasons the same way and may still be run, so changing ours is not enough.
+On paper, letting the namesake vote in place of the old key fails on the same steps, since `recover` stops the one node of that name that it knows.
+
+**An old disk votes once three checked members of five have answered it.** That ended both stalls with an old disk, beside a lost key and beside a paused validator.
+But in `TestQuorumRestoredWithMemoryDoesNotFork`, four nodes are restored a second apart and vouch for each other, and seed 2 accepted two blocks at height 11.
+A node would have to take over its witnesses' locks and collect their promises, as in Paxos, at each of 32 heights. That is not proved impossible, and was not built.
+
+## Why a lost key cannot be left out of a quorum
+
+This concerns case 4 with a wiped disk. It assumes that a namesake does not prove the old key gone, as when a machine that was replaced returns. Take five validators, A to E.
+
+1. D and E are cut off, and a namesake of E asks to join. A, B and C see case 4. Suppose that they accept a block.
+2. A and B are cut off instead, and C is restored undetected to its state before step 1. A namesake of A asks to join.
+3. C, D and E see case 4, and none of them has heard of the block. So they accept another.
+
+That takes one undetected restore, which the fault model allows. So no protocol decides in case 4. The model checker finds the same fork for any quorum of three.
 
 ## The simulator's excuse
 
