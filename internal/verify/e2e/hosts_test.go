@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,7 +49,7 @@ func (n *testNetwork) startAgentsOf(programPath string, sites ...string) (hostsP
 	require.NoError(n.t, err)
 	var addresses []string
 	for _, site := range sites {
-		agent := &testAgent{directory: n.t.TempDir(), address: "127.0.0.1:0"}
+		agent := &testAgent{directory: n.t.TempDir(), address: fmt.Sprint("127.0.0.1:", findFreePortPair(n.t))}
 		require.NoError(n.t, os.WriteFile(filepath.Join(agent.directory, "credential.pem"), credential, 0o600))
 		agent.startProgram(n, programPath, "--site", site)
 		agents, addresses = append(agents, agent), append(addresses, agent.address)

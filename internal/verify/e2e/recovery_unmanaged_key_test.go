@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -19,7 +18,8 @@ func TestRecoverKeepsTheBlocksOfANodeThatWasStartedByHandOnAnEmptyMountPoint(t *
 	n := startNetwork(t, 3, shortSchedule)
 	mountPoint, disk := t.TempDir(), filepath.Join(t.TempDir(), "disk")
 	genesisHash, bootstrapAddress := n.getStatus("n2").GenesisHash, n.findNode("n2").PeerAddress
-	peerAddress, apiAddress := "127.0.0.1:0", "127.0.0.1:0"
+	port := findFreePortPair(t)
+	peerAddress, apiAddress := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
 	startExtra := func() *command {
 		return startCommand(n.ctx, t, "node", "--name", "extra0", "--site", "site0", "--data-directory", filepath.Join(mountPoint, "data"),
 			"--genesis-directory", filepath.Join(mountPoint, "genesis"), "--genesis-hash", genesisHash, "--bootstrap-addresses", bootstrapAddress,
@@ -35,8 +35,6 @@ func TestRecoverKeepsTheBlocksOfANodeThatWasStartedByHandOnAnEmptyMountPoint(t *
 	}
 	extra := startExtra()
 	n.waitForUnmanagedVoters(1, 0)
-	listed := n.getReport().Nodes[3]
-	peerAddress, apiAddress = listed.PeerAddress, strings.TrimPrefix(listed.APIURL, "http://")
 	n.waitForBlocks("n2", 1)
 	n.runCommand("fault kill n2")
 	accepted := n.submitUntilFinal("n0", n.openWallet().signTransfer(1, 2, 10, 0))[0]

@@ -32,7 +32,7 @@ const (
 	storedNodeNames = "n0 n1 n2 n3"
 )
 
-// assignedPorts holds the results of findFreePortPair, since a stopped node does not bind its ports.
+// assignedPorts holds the results of findFreePortPair, since a stopped node or agent does not bind its ports.
 var assignedPorts sync.Map
 
 // findFreePortPair returns an even port that is free, like the next one. Its range lies between the
@@ -44,7 +44,10 @@ func findFreePortPair(t *testing.T) int {
 	}
 	for _, pair := range rand.Perm(380) {
 		port := 32000 + 2*pair
-		if _, isAssigned := assignedPorts.LoadOrStore(port, true); !isAssigned && canBind(port) && canBind(port+1) {
+		if _, isAssigned := assignedPorts.LoadOrStore(port, true); isAssigned {
+			continue
+		}
+		if t.Cleanup(func() { assignedPorts.Delete(port) }); canBind(port) && canBind(port+1) {
 			return port
 		}
 	}
