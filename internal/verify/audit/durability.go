@@ -161,7 +161,7 @@ func (c *durabilityCheck) findContradiction(answer answer, winner decision, isDe
 	switch expectedID := answer.FormatID(c.genesis.Hash); {
 	case answer.ID != expectedID:
 		return fmt.Sprintf("its ID is %q, and those fields have the ID %s in this network", answer.ID, expectedID)
-	case answer.Status == results.Rejected && answer.Reason == client.ReasonNonceExpired && !isWinner:
+	case answer.Status == results.Rejected && answer.Reason == client.ReasonNonceExpired && !isWinner && (c.reference.model.allowsExpiry || !c.reference.model.knowsRules):
 		if model := c.reference.model; int(answer.From) >= len(model.accounts) || model.complete && !model.usedNonces.containsAbove(answer.From, answer.Nonce) {
 			return "the account has used no higher nonce"
 		}

@@ -17,18 +17,27 @@ func TestDurabilityViolations(t *testing.T) {
 		change   func(*fakeNetwork)
 		expected string
 	}{
-		"height":                 {func(n *fakeNetwork) { n.rows[0].Height++ }, "the chain has it accepted at height 1"},
-		"height above chain":     {func(n *fakeNetwork) { n.rows[0].Height = 1000 }, "the chain has it accepted at height 1"},
-		"no height":              {func(n *fakeNetwork) { n.rows[0].Height = 0 }, "the chain has it accepted at height 1"},
-		"amount":                 {func(n *fakeNetwork) { n.rows[0].Amount++ }, "its ID is"},
-		"winner rejected":        {func(n *fakeNetwork) { n.rows[1].Status = results.Rejected }, "the chain has it accepted"},
-		"loser accepted":         {func(n *fakeNetwork) { n.rows[2].Status, n.rows[2].Reason = results.Accepted, "" }, "rejected/nonce_conflict"},
-		"overdraft accepted":     {func(n *fakeNetwork) { n.rows[3].Status, n.rows[3].Reason = results.Accepted, "" }, "rejected/insufficient_funds"},
-		"reason":                 {func(n *fakeNetwork) { n.rows[3].Reason = client.ReasonNonceExpired }, "rejected/insufficient_funds"},
-		"winner ID":              {func(n *fakeNetwork) { n.rows[2].WinnerID = n.rows[0].ID }, "the winner is not"},
-		"lost transfer":          {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, ""), 2, "") }, "no block from height 1 to 3"},
-		"lost block":             {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, ""), 4, "") }, "no block from height 1 to 3"},
-		"wrong expiry":           {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, client.ReasonNonceExpired), 2, "") }, "no higher nonce"},
+		"height":             {func(n *fakeNetwork) { n.rows[0].Height++ }, "the chain has it accepted at height 1"},
+		"height above chain": {func(n *fakeNetwork) { n.rows[0].Height = 1000 }, "the chain has it accepted at height 1"},
+		"no height":          {func(n *fakeNetwork) { n.rows[0].Height = 0 }, "the chain has it accepted at height 1"},
+		"amount":             {func(n *fakeNetwork) { n.rows[0].Amount++ }, "its ID is"},
+		"winner rejected":    {func(n *fakeNetwork) { n.rows[1].Status = results.Rejected }, "the chain has it accepted"},
+		"loser accepted":     {func(n *fakeNetwork) { n.rows[2].Status, n.rows[2].Reason = results.Accepted, "" }, "rejected/nonce_conflict"},
+		"overdraft accepted": {func(n *fakeNetwork) { n.rows[3].Status, n.rows[3].Reason = results.Accepted, "" }, "rejected/insufficient_funds"},
+		"reason":             {func(n *fakeNetwork) { n.rows[3].Reason = client.ReasonNonceExpired }, "rejected/insufficient_funds"},
+		"winner ID":          {func(n *fakeNetwork) { n.rows[2].WinnerID = n.rows[0].ID }, "the winner is not"},
+		"lost transfer":      {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, ""), 2, "") }, "no block from height 1 to 3"},
+		"lost block":         {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, ""), 4, "") }, "no block from height 1 to 3"},
+		"wrong expiry":       {func(n *fakeNetwork) { n.addRow(0, newTransfer(3, 0, 1, 5, client.ReasonNonceExpired), 2, "") }, "no higher nonce"},
+		"expiry under rule version 2": {func(n *fakeNetwork) {
+			n.ruleVersion = 2
+			for _, node := range n.nodes {
+				node.blocks = nil
+			}
+			n.rows = nil
+			n.appendBlock(n.nodes, newTransfer(1, 2, 20, 0, ""), newTransfer(1, 2, 1, 1, ""))
+			n.addRow(1000, newTransfer(1, 3, 20, 0, client.ReasonNonceExpired), 1, results.KindNonceConflict)
+		}, "the chain has it rejected/nonce_conflict"},
 		"node lost its tail":     {func(n *fakeNetwork) { n.nodes[0].blocks = n.nodes[0].blocks[:2] }, "n0 gave an answer at height 3"},
 		"pruned although stored": {func(n *fakeNetwork) { n.rows[0].Status, n.rows[0].Height = results.Pruned, 0 }, "was answered pruned by n0, but the block at height 1"},
 		"look-up pruned": {func(n *fakeNetwork) {
