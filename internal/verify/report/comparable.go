@@ -23,6 +23,9 @@ func listDifferences(runA, runB *Run) []string {
 	compareSetting("the emulated round trip", a.SiteRoundTrips, b.SiteRoundTrips)
 	compareSetting("the rate", a.Rate, b.Rate)
 	compareSetting("the double-spend share", a.DoubleSpend, b.DoubleSpend)
+	if a.SavedState != "" && b.SavedState != "" {
+		compareSetting("the saved network", a.SavedState, b.SavedState)
+	}
 	if a.Settings != nil && b.Settings != nil {
 		names := slices.AppendSeq(slices.Collect(maps.Keys(a.Settings)), maps.Keys(b.Settings))
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {

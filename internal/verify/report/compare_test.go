@@ -142,6 +142,14 @@ func TestCompareJudgesOnlyLikeWithLike(t *testing.T) {
 	}
 }
 
+func TestChangedSavedNetworkIsNotComparable(t *testing.T) {
+	for savedState, expected := range map[string]finding.Verdict{"at height 5": finding.Pass, "at height 9": finding.Unchecked, "": finding.Pass} {
+		a, b := newRun(100, 100, 100, 100, 100), newRun(100, 100, 100, 100, 100)
+		a.Setup.SavedState, b.Setup.SavedState = "at height 5", savedState
+		require.Equal(t, expected, Compare(a, b, DefaultThreshold).Verdict, savedState)
+	}
+}
+
 func TestInconclusiveRiseIsUnchecked(t *testing.T) {
 	comparison := Compare(newRun(100, 100, 100, 100, 100, 100), newRun(100, 278, 100, 100, 100, 100), DefaultThreshold)
 	require.Equal(t, finding.Unchecked, comparison.Verdict)

@@ -94,6 +94,8 @@ type Setup struct {
 	BinaryHashes map[string]chain.Hash `json:"binary_hashes,omitempty"`
 	Platform     string                `json:"platform"`
 	CoreCount    int                   `json:"core_count"`
+	// SavedState describes the head and the settings of a saved network. Release 4 did not record it.
+	SavedState string `json:"saved_state,omitempty"`
 	// Settings has the rest of what must be equal in comparable runs. Release 1 did not record it.
 	Settings map[string]string `json:"settings,omitempty"`
 }

@@ -25,6 +25,7 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/verify/conformance"
 )
 
@@ -112,15 +113,30 @@ func (r *rehearsal) copySavedNetwork(ctx context.Context) error {
 	}
 	statuses, statusErr := saved.GetStatus(ctx, plan.Selector{})
 	genesis, genesisErr := saved.GetGenesis()
-	if err := errors.Join(statusErr, genesisErr); err != nil {
+	state, stateErr := saved.ReadState()
+	if err := errors.Join(statusErr, genesisErr, stateErr); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return node.PID != 0 || node.Host != inventory.LocalHost }) {
 		return errors.New("it must be a one-machine network that is stopped")
 	}
+	r.savedState = describeSavedState(state.Settings, statuses.Nodes)
 	r.Network.NodeCount = len(slices.DeleteFunc(statuses.Nodes, func(node inventory.NodeStatus) bool { return !node.IsPresent() }))
 	r.Network.AccountCount, r.inputHashes["network.from"] = genesis.AccountCount, genesis.Hash.String()
 	return copySavedFiles(ctx, r.SavedDirectory, r.network.GetDirectory())
+}
+
+// describeSavedState returns what commands can change in a stopped network without changing its genesis or its size.
+func describeSavedState(settings spec.Settings, nodes []inventory.NodeStatus) string {
+	var headHeight uint64
+	var headID chain.Hash
+	for _, node := range nodes {
+		if height, blockID, err := store.ReadHead(node.DataDirectory); err == nil && height > headHeight {
+			headHeight, headID = height, blockID
+		}
+	}
+	return fmt.Sprintf("at height %d (%.16s) with verify %q, a retention of %d bytes and %d history stores",
+		headHeight, headID, settings.Verify, settings.RetentionBytes, len(settings.HistoryStores.URLs))
 }
 
 // copySavedFiles copies nothing if that would change a file in targetDirectory.

@@ -77,6 +77,7 @@ type rehearsal struct {
 	conformanceAccounts accountset.Set
 	// inputHashes identifies the trace and the saved network, by their keys in the file.
 	inputHashes map[string]string
+	savedState  string
 	// binaryHashes identifies each release of a one-machine network.
 	binaryHashes map[string]chain.Hash
 

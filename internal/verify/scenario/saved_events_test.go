@@ -26,5 +26,6 @@ func TestPartitionOfTheSavedNetworkIsNoEvidenceOfP4(t *testing.T) {
 	runCommand("down")
 	run := test.runScenario(t.Context(), test.writeFile("network: {from: '"+saved+"'}\nconformance: false\nload: {rate: 10, duration: 1s}"))
 	test.expectProblems(run)
+	require.Regexp(t, `^at height [1-9]`, run.Setup.SavedState)
 	require.Equal(t, finding.Unchecked, run.Audit.Promises[3].Verdict, run.Audit.Promises[3].Detail)
 }

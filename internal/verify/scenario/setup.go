@@ -18,7 +18,7 @@ func (r *rehearsal) describeSetup() report.Setup {
 		NodeCount: r.Network.NodeCount, AccountCount: r.Network.GetAccountCount(),
 		HostCount: len(r.Network.HostAddresses), Rate: r.Load.Rate, DoubleSpend: r.Load.DoubleSpend, Trace: r.Load.TracePath,
 		Seed: r.Seed, Release: r.Network.Release, Platform: runtime.GOOS + "/" + runtime.GOARCH, CoreCount: runtime.NumCPU(),
-		BinaryHashes: r.binaryHashes, Settings: r.listSettings(),
+		BinaryHashes: r.binaryHashes, SavedState: r.savedState, Settings: r.listSettings(),
 	}
 	if setup.Trace == "" {
 		setup.Rate = cmp.Or(setup.Rate, r.Load.Schedule.GetPeakRate(), replay.DefaultRate)
