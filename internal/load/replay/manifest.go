@@ -54,6 +54,8 @@ type manifest struct {
 	Balances    []uint64            `json:"balances"`
 	NextNonces  []uint64            `json:"next_nonces"`
 	GapNonces   map[uint32][]uint64 `json:"gap_nonces,omitempty"`
+	// PrecedingNonces has the used nonce just below an account's lowest gap. A chain can lack it and still have the account's next nonce.
+	PrecedingNonces map[uint32]uint64 `json:"preceding_nonces,omitempty"`
 
 	// hasAddedKeys means that checkInputs has set KeyedTraceHash, which extendFile must record.
 	hasAddedKeys bool

@@ -197,6 +197,9 @@ func (r *run) createManifest(ctx context.Context, recorded *recordedLoad, table 
 		return err
 	}
 	r.manifest.RowCount, r.manifest.StartHeight, r.manifest.GapNonces = recorded.rowCount, r.startHeight, uses.listUnpaid()
+	if r.manifest.PrecedingNonces, err = r.findPrecedingNonces(ctx); err != nil {
+		return fmt.Errorf("--keep-nonces: look up the nonces before the trace's; nothing was sent, see `snownet status`: %w", err)
+	}
 	r.manifest.StartPosition = r.ledger.GetPositionAt(r.startHeight)
 	r.manifest.setAccounts(r.lease.Accounts, table)
 	r.options.ManifestPath = cmp.Or(r.options.ManifestPath, r.manifest.getDefaultPath(r.network.GetDirectory()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"rowena.example/snownet/internal/chain"
@@ -100,12 +101,48 @@ func (r *run) checkNewStart(ctx context.Context, source *trace.Trace, recorded l
 			return fmt.Errorf("the next nonce of account %d is %d, and was %d", account, next, recorded.NextNonces[account])
 		}
 	}
+	used, err := r.selectUsedNonces(ctx, r.manifest.PrecedingNonces)
+	if err != nil {
+		return err
+	}
+	for _, account := range slices.Sorted(maps.Keys(r.manifest.PrecedingNonces)) {
+		if _, isUsed := used[account]; !isUsed && !clientAccounts.Contains(account) {
+			return fmt.Errorf("nonce %d of account %d is unused, and was used", r.manifest.PrecedingNonces[account], account)
+		}
+	}
 	return r.visitRecordedRows(ctx, source, recorded, keptReferences, func(row plannedRow) error {
 		// The run reports a row whose nonce another transfer has used.
 		if outcome := actual.executePayment(row.payment).Outcome; outcome != row.expected.Outcome && outcome != results.ExpectUsedNonce {
 			return fmt.Errorf("row %d%s would get the outcome %s instead of %s", row.index, row.labels.FormatLabels(), outcome, row.expected.Outcome)
 		}
 		return nil
+	})
+}
+
+// findPrecedingNonces returns manifest.PrecedingNonces for the customers among the manifest's GapNonces.
+func (r *run) findPrecedingNonces(ctx context.Context) (map[uint32]uint64, error) {
+	preceding := map[uint32]uint64{}
+	for account, nonces := range r.manifest.GapNonces {
+		if lowest := slices.Min(nonces); lowest > 0 && r.customerAccounts.Contains(account) {
+			preceding[account] = lowest - 1
+		}
+	}
+	return r.selectUsedNonces(ctx, preceding)
+}
+
+func (r *run) selectUsedNonces(ctx context.Context, nonces map[uint32]uint64) (map[uint32]uint64, error) {
+	if len(nonces) == 0 {
+		return nil, nil
+	}
+	var keys []chain.NonceKey
+	for account, nonce := range nonces {
+		keys = append(keys, chain.NonceKey{Account: account, Nonce: nonce})
+	}
+	used := map[uint32]uint64{}
+	return used, r.ledger.LookUpNonces(ctx, slices.Values(keys), func(use ledgerclient.NonceUse) {
+		if use.State != ledgerclient.NonceUnused {
+			used[use.From] = use.Nonce
+		}
 	})
 }
 

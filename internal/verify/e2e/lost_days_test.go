@@ -43,6 +43,27 @@ func TestRollbackIsFollowedByTheLostDays(t *testing.T) {
 	require.EqualValues(t, 3, decodeOutput[client.Account](n.runCommand("balance dave")).Index)
 }
 
+// The row without a nonce puts alice's next nonce above all that she keeps.
+func TestLostDayWithKeptNoncesPrecedesTheNextOne(t *testing.T) {
+	t.Parallel()
+	n, backupPath := newNetwork(t), filepath.Join(t.TempDir(), "backup")
+	n.runCommand("up --nodes 1 --accounts 10 --balances %s.csv %s", n.writeUserFile("opening", "name,balance\nalice,10.00\nbob,0.00\n"), shortSchedule)
+	replayDay := func(name, nonce string) (manifestPath string) {
+		stem := n.writeUserFile(name, "from,to,amount,nonce\nalice,bob,1.00,"+nonce+"\n")
+		n.runCommand("trace import %s.csv", stem)
+		return decodeOutput[replay.Summary](n.runCommand("replay %s.trace.csv --keep-nonces", stem)).ManifestPath
+	}
+	replayDay("day1", "")
+	n.runCommand("backup %s", backupPath)
+	secondPath, thirdPath := replayDay("day2", "1"), replayDay("day3", "2")
+	n.runCommand("down --delete")
+	n.runCommand("restore %s --nodes 1", backupPath)
+	n.startCommand("replay --resume %s", thirdPath).expectExit(1, "nonce 1 of account 0 is unused")
+	n.runCommand("replay --resume %s", secondPath)
+	n.runCommand("replay --resume %s", thirdPath)
+	require.EqualValues(t, 300, n.getBalance(1))
+}
+
 func TestInterruptedKeyReplacementSucceedsOnlyWithItsKeyInForce(t *testing.T) {
 	n := startNetwork(t, 1)
 	_, key := n.generateKeyFile("new.key")
