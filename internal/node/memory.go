@@ -22,8 +22,9 @@ const (
 	memoryTargetBytes = 160 << 20
 	// runtimeOverheadBytes is for what the limit counts besides the heap and the stacks.
 	runtimeOverheadBytes = 12 << 20
-	// minHeapGrowthBytes applies beside the stacks of thousands of connections, which take 100 MB.
-	minHeapGrowthBytes = 16 << 20
+	// The stacks of thousands of connections take 50 MB. Those beyond targetStackBytes raise the target by up to
+	// maxTargetIncrease, and the heap may always grow by minHeapGrowthBytes.
+	targetStackBytes, maxTargetIncrease, minHeapGrowthBytes = 16 << 20, 24 << 20, 16 << 20
 	// A network from this size on is built for load, so its validators reserve their heap if their hosts have the memory.
 	minReservingAccountCount = 500_000
 	minReservingShareBytes   = 3 * memoryTargetBytes
@@ -47,8 +48,8 @@ func limitMemory(accountCount int) {
 // computeMemoryLimit leaves the heap half of its live size to grow by, not counting the accounts, which are no work for the collector.
 // Stacks take their part of that, down to minHeapGrowthBytes. A limit near that size would make it run without pause, exactly when the node is overloaded.
 func computeMemoryLimit(accountBytes, liveBytes, stackBytes int64) int64 {
-	heapBytes := liveBytes - accountBytes
-	return accountBytes + max(memoryTargetBytes, heapBytes+max(heapBytes/2, stackBytes+minHeapGrowthBytes)+runtimeOverheadBytes)
+	heapBytes, target := liveBytes-accountBytes, memoryTargetBytes+min(max(stackBytes-targetStackBytes, 0), maxTargetIncrease)
+	return accountBytes + max(target, heapBytes+max(heapBytes/2, stackBytes+minHeapGrowthBytes)+runtimeOverheadBytes)
 }
 
 func adjustAfterEachCollection() {

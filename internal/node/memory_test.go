@@ -49,5 +49,6 @@ func TestHeapIsReservedOnlyForALargeNetworkOnAHostWithTheMemory(t *testing.T) {
 func TestMemoryLimitLeavesRoomBesideTheStacks(t *testing.T) {
 	const liveBytes, stackBytes = 85 << 20, 90 << 20 // Those of 4,000 busy connections.
 	require.GreaterOrEqual(t, computeMemoryLimit(0, liveBytes, stackBytes), int64(liveBytes+stackBytes+minHeapGrowthBytes))
-	require.EqualValues(t, memoryTargetBytes, computeMemoryLimit(0, liveBytes, 20<<20))
+	require.EqualValues(t, memoryTargetBytes, computeMemoryLimit(0, liveBytes, targetStackBytes))
+	require.Less(t, computeMemoryLimit(0, liveBytes, 50<<20), int64(192<<20))
 }

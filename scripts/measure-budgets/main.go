@@ -118,7 +118,7 @@ func measureNetwork(binary string) (err error) {
 		case selected == nil || !selected.MatchString(flood.name):
 		case !*isIdle:
 			err = errors.Join(err, node.measureFlood(index, directory))
-		case flood.path != "" && flood.body == "" && !strings.Contains(flood.path, "follow"):
+		case flood.path != "" && flood.body == "" && !flood.isUnread && !strings.Contains(flood.path, "follow"):
 			flood.connectionCount = 1
 			counts := flood.sendRequests(node, flood.buildRequests(node, 0))
 			fmt.Printf("| %s | %.1f |\n", flood.name, float64(counts["200"]+counts["404"])/duration.Seconds())

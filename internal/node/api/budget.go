@@ -46,12 +46,15 @@ type checkBudget struct {
 	delayedCount atomic.Int64
 	// waitingCount is the number of callers that wait for a thread.
 	waitingCount atomic.Int64
+	threadCount  int
+	workEndedAt  atomic.Pointer[time.Time]
 }
 
 func newCheckBudget(threadCount int) *checkBudget {
 	return &checkBudget{
-		threads: semaphore.NewWeighted(int64(threadCount+1) / 2),
-		cpuTime: rate.NewLimiter(rate.Limit(threadCount)*rate.Limit(time.Second)/2, int(checkBurst)),
+		threads:     semaphore.NewWeighted(int64(threadCount+1) / 2),
+		cpuTime:     rate.NewLimiter(rate.Limit(threadCount)*rate.Limit(time.Second)/2, int(checkBurst)),
+		threadCount: threadCount,
 	}
 }
 
@@ -86,12 +89,15 @@ func (b *checkBudget) waitAndCharge(cost time.Duration) {
 }
 
 // runWithoutTurn is runTurn for work that may wait for a disk or a peer, and so must delay nobody meanwhile. It
-// charges at most maxCost.
+// charges at most maxCost, and no more than all threads could have used since the last such work ended: hundreds may have waited at once.
 func (b *checkBudget) runWithoutTurn(maxCost time.Duration, work func()) {
 	b.waitAndCharge(0)
 	startedAt := time.Now()
 	work()
 	now := time.Now()
+	if previous := b.workEndedAt.Swap(&now); previous != nil {
+		maxCost = min(maxCost, time.Duration(b.threadCount)*max(now.Sub(*previous), 0))
+	}
 	b.cpuTime.ReserveN(now, int(min(now.Sub(startedAt), maxCost)))
 }
 

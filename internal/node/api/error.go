@@ -121,7 +121,7 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	writer.Header().Set("Content-Type", jsonType)
 	writer.WriteHeader(statusCode)
 	// A write fails only if the client has gone, so there is no receiver for the error.
-	_ = json.NewEncoder(writer).Encode(value)
+	runOnNewStack(func() { _ = json.NewEncoder(writer).Encode(value) })
 }
 
 // An overloaded node gives these answers by the thousand, so they are formatted once. Their messages need no escapes in JSON.

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +22,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/keytable"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func (stalledBackend) ListEndpoints() []client.Endpoint              { return nil }
@@ -116,6 +119,19 @@ func TestRequestsAndWaitingReadsAreCharged(t *testing.T) {
 			}
 			require.InDelta(t, expected, time.Since(startedAt), float64(3*checkBurst))
 		}
+	})
+}
+
+func TestConcurrentWaitsAreChargedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, startedAt := newCheckBudget(1), time.Now()
+		var reads sync.WaitGroup
+		for range 1000 {
+			reads.Go(func() { budget.runWithoutTurn(checkBurst, func() { time.Sleep(checkBurst) }) })
+		}
+		reads.Wait()
+		budget.waitAndCharge(0)
+		require.Less(t, time.Since(startedAt), 3*checkBurst)
 	})
 }
 
@@ -247,4 +263,15 @@ func TestTransferThatTheNodeCannotCheckIsNotInvalid(t *testing.T) {
 		require.Equal(t, []any{http.StatusServiceUnavailable, nil, time.Duration(0)}, []any{statusCode, err, time.Since(startedAt)})
 		require.Zero(t, p.GetCounters()["api_invalid_transfers"])
 	})
+}
+
+// A busy connection's size is from heap profiles under scripts/measure-budgets, and the others from the comments on the limits.
+func TestLimitsTogetherFitTheMemoryCap(t *testing.T) {
+	const memoryCap, maxConnections, connectionBytes = 192 << 20, 4096, 27 << 10
+	resultBytes := int(reflect.TypeFor[waiter]().Size() + reflect.TypeFor[client.Result]().Size())
+	var violation error
+	if total := maxConnections*connectionBytes + maxBatchResults*resultBytes + maxLargeBlockTransfers*550 + maxAccountPages*7<<20; total > memoryCap {
+		violation = fmt.Errorf("the limits allow %d MiB, expected at most %d", total>>20, memoryCap>>20)
+	}
+	knownissue.ExpectFailure(t, "busy-connections-exceed-memory", violation)
 }
