@@ -11,8 +11,8 @@ import (
 	"rowena.example/snownet/internal/platform/httpclient"
 )
 
-// ErrAccessDenied means that every node of a Pool refuses its token, or has a certificate that it does
-// not trust. A transfer that was sent earlier may still be accepted.
+// ErrAccessDenied means that most nodes of a Pool refuse its token or have a certificate that it does not
+// trust, and that the others are unreachable. A transfer that was sent earlier may still be accepted.
 var ErrAccessDenied = errors.New("no node can be used with this token and CA")
 
 // NewHTTPClient returns the client for Client.WithHTTPClient and PoolOptions.HTTPClient if the API requires TLS and
@@ -33,20 +33,31 @@ func NewHTTPClient(token string, caPEM []byte) (*http.Client, error) {
 	return &http.Client{Transport: httpclient.AddBearerToken(httpclient.New(transport).Transport, token)}, nil
 }
 
-// checkAccess returns ErrAccessDenied once it applies. One node that lacks a new token therefore stops nothing.
+// isDenial reports whether err is a refusal of the Pool's token, or a certificate that it does not trust.
+func isDenial(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || HasCode(err, CodeUnauthorized)
+}
+
+// checkAccess returns ErrAccessDenied once it applies. So a node that lacks a new token stops nothing, even while
+// the others are down, and a minority that is down hides no denial.
 func (p *Pool) checkAccess() error {
 	if len(p.streams) > 0 {
 		return nil
 	}
 	var denial error
+	denialCount := 0
 	for _, target := range p.nodes {
-		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](target.lastError)
-		if !isUntrusted && !HasCode(target.lastError, CodeUnauthorized) {
-			return nil
+		_, isAPIError := errors.AsType[*Error](target.lastError)
+		switch {
+		case !target.isCounted():
+		case target.deniesAccess:
+			denial, denialCount = target.lastError, denialCount+1
+		case target.lastError == nil, isAPIError:
+			return nil // It may take the token.
 		}
-		denial = target.lastError
 	}
-	if denial == nil {
+	if 2*denialCount <= p.countNodes() {
 		return nil
 	}
 	// An *Error from a Pool would mean that a transfer cannot take effect.

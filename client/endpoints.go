@@ -20,12 +20,11 @@ const (
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = time.Second
 	// The Pool looks for further nodes every maxRefreshInterval, and after it loses one, but at most
-	// every minRefreshInterval. It adds nodes while fewer than targetNodeCount are working.
+	// every minRefreshInterval. It adds nodes while fewer than targetNodeCount are working. Once it
+	// has lost all of its nodes, it can learn of no other.
 	minRefreshInterval = 250 * time.Millisecond
-	maxRefreshInterval = 10 * time.Second
+	maxRefreshInterval = time.Second
 	targetNodeCount    = 32
-	// A Pool that loses its only working node can learn of no other, so it then looks every soleNodeRefreshInterval.
-	soleNodeRefreshInterval = time.Second
 	// maxExtraDials bounds the endpoints that get a further connection in one minRefreshInterval
 	// because their first has no heartbeat yet.
 	maxExtraDials = 4
@@ -44,6 +43,11 @@ type node struct {
 	cancel context.CancelFunc
 	// isLearned says that the network named the endpoint, and not the Pool's user.
 	isLearned bool
+	// isFromDiscovery says that the Pool's first search found the endpoint, and hasResponded that an API has ever answered there.
+	isFromDiscovery, hasResponded bool
+	// denialCount counts the denials of access since the last other response of a node. deniesAccess says that lastError is a conclusive one.
+	denialCount  int
+	deniesAccess bool
 	// isUnlisted says that the last list of endpoints from a serving node lacked this one.
 	isUnlisted bool
 	// If isDialing, runNode has been connecting since dialedAt.
@@ -76,7 +80,7 @@ func (p *Pool) replaceEndpoints(endpoints []Endpoint, isFixed bool) error {
 	if p.ctx.Err() != nil {
 		return ErrPoolClosed
 	}
-	p.options.FixedEndpoints, p.lostEndpoints = isFixed, nil
+	p.options.FixedEndpoints, p.lostNodes = isFixed, nil
 	for name, existing := range p.nodes {
 		if existing.isLearned, existing.isUnlisted = false, false; byName[name] != existing.Endpoint {
 			p.removeNode(existing)
@@ -128,7 +132,7 @@ func (p *Pool) runNode(target *node) {
 			earlyDialSignal = nil
 		}
 		select {
-		case <-time.After(max(p.recordFailure(target, err), delay/2+rand.N(delay/2))):
+		case <-time.After(max(p.recordFailure(s, err), delay/2+rand.N(delay/2))):
 		case <-earlyDialSignal:
 		case <-target.ctx.Done():
 		}
@@ -146,23 +150,30 @@ func (p *Pool) beginDial(target *node) *stream {
 	return nil
 }
 
-// recordFailure notes why a stream to target ended, and returns the delay that err asks for. A
-// learned node moves to lostEndpoints if the Pool has enough others.
-func (p *Pool) recordFailure(target *node, err error) (retryAfter time.Duration) {
+// recordFailure notes why s ended, and returns the delay that err asks for. A
+// learned node moves to lostNodes if the Pool has enough others.
+func (p *Pool) recordFailure(s *stream, err error) (retryAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	target := s.node
+	apiError, isAPIError := errors.AsType[*Error](err)
+	if isDenial(err) {
+		target.denialCount++
+	} else if isAPIError {
+		target.denialCount = 0
+	}
+	target.deniesAccess = isDenial(err) && s.isConclusive(target.denialCount)
 	if target.isDialing, target.lastError = false, fmt.Errorf("node %s: %w", target.Name, err); errors.Is(err, ErrChainReplaced) {
 		target.lastError = errors.New(target.lastError.Error()) // Only checkChain reports ErrChainReplaced.
 	}
-	apiError, isAPIError := errors.AsType[*Error](err)
 	if !isAPIError {
 		if target.isLearned && target.ctx.Err() == nil && (p.countWorking() > 0 || p.countLearned() > targetNodeCount) {
 			p.removeNode(target)
-			p.lostEndpoints = append(p.lostEndpoints[max(len(p.lostEndpoints)+1-targetNodeCount, 0):], target.Endpoint)
+			p.lostNodes = append(p.lostNodes[max(len(p.lostNodes)+1-targetNodeCount, 0):], target)
 		}
 		return 0
 	}
-	if apiError.StatusCode == http.StatusTooManyRequests {
+	if target.hasResponded = true; apiError.StatusCode == http.StatusTooManyRequests {
 		p.stats.Throttled++
 	}
 	if apiError.Code == CodeHeightNotReached {
@@ -186,7 +197,7 @@ func (p *Pool) runRefresh() {
 	for attemptCount := 0; p.ctx.Err() == nil; clock.Sleep(p.ctx, minRefreshInterval) {
 		select {
 		case <-p.refreshSignal:
-		case <-time.After(p.getRefreshInterval()):
+		case <-time.After(maxRefreshInterval):
 		case <-p.ctx.Done():
 		}
 		source := p.chooseSource()
@@ -208,27 +219,18 @@ func (p *Pool) runRefresh() {
 	}
 }
 
-func (p *Pool) getRefreshInterval() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.countWorking() <= 1 && !p.options.FixedEndpoints {
-		return soleNodeRefreshInterval
-	}
-	return maxRefreshInterval
-}
-
 // forgetUnlisted stops expecting the endpoints that source no longer names. Only a serving node hears
 // from enough of the network to tell.
 func (p *Pool) forgetUnlisted(source *node, endpoints []Endpoint) {
 	if source.stream == nil || !source.stream.isHealthy() {
 		return
 	}
-	isUnlisted := func(known Endpoint) bool {
+	isUnlisted := func(known *node) bool {
 		return !slices.ContainsFunc(endpoints, func(listed Endpoint) bool { return listed.URL == known.URL })
 	}
-	p.lostEndpoints = slices.DeleteFunc(p.lostEndpoints, isUnlisted)
+	p.lostNodes = slices.DeleteFunc(p.lostNodes, isUnlisted)
 	for _, known := range p.nodes {
-		known.isUnlisted = known.stream == nil && isUnlisted(known.Endpoint)
+		known.isUnlisted = known.stream == nil && isUnlisted(known)
 	}
 }
 
@@ -253,17 +255,21 @@ func (p *Pool) runRedial() {
 
 // restoreLostEndpoints leaves room for the nodes that learnEndpoints may find.
 func (p *Pool) restoreLostEndpoints() {
-	for room := 3*targetNodeCount/2 - p.countLearned(); room > 0 && len(p.lostEndpoints) > 0; room-- {
-		p.addLearnedNode(p.lostEndpoints[0])
+	for room := 3*targetNodeCount/2 - p.countLearned(); room > 0 && len(p.lostNodes) > 0; room-- {
+		p.addLearnedNode(p.lostNodes[0].Endpoint)
 	}
 }
 
 func (p *Pool) addLearnedNode(endpoint Endpoint) {
-	p.lostEndpoints = slices.DeleteFunc(p.lostEndpoints, func(lost Endpoint) bool { return lost.URL == endpoint.URL })
-	if p.nodes[endpoint.Name] != nil {
-		endpoint.Name = endpoint.URL // The node has moved to a new address.
+	added := &node{Endpoint: endpoint, isLearned: true, isFromDiscovery: p.isDiscovering}
+	if index := slices.IndexFunc(p.lostNodes, func(lost *node) bool { return lost.URL == endpoint.URL }); index >= 0 {
+		added.hasResponded, added.lastError = p.lostNodes[index].hasResponded, p.lostNodes[index].lastError
+		p.lostNodes = slices.Delete(p.lostNodes, index, index+1)
 	}
-	p.addNode(&node{Endpoint: endpoint, isLearned: true})
+	if p.nodes[endpoint.Name] != nil {
+		added.Name = endpoint.URL // The node has moved to a new address.
+	}
+	p.addNode(added)
 }
 
 // redialLoadBalancers opens a further stream to each endpoint that may stand for several nodes. The

@@ -16,12 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Node n2 joins after a second. Then n0 and n1, with which the Pool began, leave their addresses.
 func TestPoolFindsANewNodeAfterAllKnownNodesHaveMoved(t *testing.T) {
-	for _, moveDelay := range []time.Duration{6 * time.Second, 12 * time.Second} {
+	for _, moveDelay := range []time.Duration{3 * time.Second, 6 * time.Second, 12 * time.Second} {
 		t.Run(moveDelay.String(), func(t *testing.T) {
 			runOnOneThread(t, func(t *testing.T) {
 				endpoints := []client.Endpoint{{Name: "n0", URL: "http://127.0.0.1:1"}, {Name: "n1", URL: "http://127.0.0.1:2"}, {Name: "n2", URL: "http://127.0.0.1:3"}}
@@ -53,11 +52,7 @@ func TestPoolFindsANewNodeAfterAllKnownNodesHaveMoved(t *testing.T) {
 				time.Sleep(moveDelay + time.Second)
 				ctx, cancelWait := context.WithTimeout(t.Context(), 30*time.Second)
 				defer cancelWait()
-				if err := pool.WaitReady(ctx); moveDelay < 10*time.Second {
-					knownissue.ExpectFailure(t, "pool-misses-new-node", err)
-				} else {
-					require.NoError(t, err)
-				}
+				require.NoError(t, pool.WaitReady(ctx))
 			})
 		})
 	}

@@ -118,8 +118,8 @@ type Pool struct {
 	mutex   sync.Mutex
 	nodes   map[string]*node
 	streams []*stream
-	// lostEndpoints has the last targetNodeCount learned nodes that failed while others were working.
-	lostEndpoints []Endpoint
+	// lostNodes has the last targetNodeCount learned nodes that failed while others were working.
+	lostNodes []*node
 	// isDiscovering says that the first search for further nodes has not ended.
 	isDiscovering bool
 	// Each outstanding submission is in one heap: in urgent, by creation, or in one of the backlog's while

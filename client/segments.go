@@ -12,6 +12,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ func (p *Pool) runStream(target *node) (*stream, error) {
 	err := s.run(s.exchangeDuplex)
 	if errors.Is(context.Cause(s.ctx), errProxied) {
 		s = p.newStream(target.ctx, target)
+		s.isSegmented = true
 		err = s.run(s.exchangeSegments)
 	}
 	return s, err
@@ -88,6 +90,8 @@ type segmentedStream struct {
 	// decidedAt has the time of each node's last decision, and lastDecidedAt the latest of them.
 	decidedAt     map[string]time.Time
 	lastDecidedAt time.Time
+	// hedged has the transfers whose next send gets a copy in the following segment.
+	hedged []*submission
 }
 
 // segment is the body of one request. It has the stream's lines after precedingCount.
@@ -114,6 +118,7 @@ func (s *stream) exchangeSegments(query url.Values, handle eventHandler) error {
 			s.cancel(errTooManySegments)
 			break
 		}
+		segmented.sendHedges(sentCount)
 		workers.Go(func() {
 			defer openCount.Add(-1)
 			query := url.Values{}
@@ -254,12 +259,41 @@ func (s *segmentedStream) abandonSegment(failed segment) bool {
 	p := s.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := range failed.lineCount {
-		p.abandonSend(s.stream, failed.precedingCount+index+1)
+	for index := failed.precedingCount + 1; index <= failed.precedingCount+failed.lineCount; index++ {
+		entry := s.unanswered[index].entry
+		if p.abandonSend(s.stream, index); entry != nil && entry.callback != nil && entry.holder == nil && len(entry.unansweredAt) == 0 {
+			if p.urgent.insert(entry, entry.createdAt); entry.countUnrefusedSends() > 1 {
+				s.hedged = append(s.hedged, entry)
+			}
+		}
 	}
 	// The stream may count as silent by now, until another node answers.
 	s.needsProbe = true
 	s.startWrite(p.getTime())
 	p.requestStep(p.getTime())
 	return true
+}
+
+// sendHedges repeats the transfers that two segments have failed, once their next send is among the first sentCount lines. A round-robin
+// load balancer can give every resend to the same failed node, but gives consecutive segments to different nodes.
+func (s *segmentedStream) sendHedges(sentCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.hedged) == 0 {
+		return
+	}
+	p := s.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.getTime()
+	s.hedged = slices.DeleteFunc(s.hedged, func(entry *submission) bool {
+		if entry.callback == nil || now-entry.createdAt >= promisedLatency || p.isOverloaded() || len(entry.unansweredAt) > 1 {
+			return true
+		}
+		isWritten := entry.holder == s.stream && entry.sendIndex <= sentCount
+		if isWritten && s.hasRoom(entry, now) {
+			p.sendSubmission(s.stream, entry, now)
+		}
+		return isWritten
+	})
 }

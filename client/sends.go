@@ -95,5 +95,6 @@ func (s *stream) removeSend(index uint64) {
 	sent := s.unanswered[index]
 	delete(s.unanswered, index)
 	s.updateCounts(sent, -1)
-	sent.entry.unansweredAt = slices.DeleteFunc(sent.entry.unansweredAt, func(other *stream) bool { return other == s })
+	streamIndex := slices.Index(sent.entry.unansweredAt, s) // A segmentedStream may have two sends of the entry.
+	sent.entry.unansweredAt = slices.Delete(sent.entry.unansweredAt, streamIndex, streamIndex+1)
 }

@@ -36,6 +36,8 @@ type stream struct {
 	// encoded[readOffset:] is the unread part of the body. Both belong to the goroutine that calls Read.
 	encoded    []byte
 	readOffset int
+	// isSegmented says that a proxy chooses a node for each of the stream's requests.
+	isSegmented bool
 	// hasResponse says that the response's header has arrived.
 	hasResponse atomic.Bool
 
@@ -194,7 +196,7 @@ func (p *Pool) newClient(nodeURL string) *Client {
 
 // addStream puts s into use, unless its endpoint has a stream to the same node already.
 func (p *Pool) addStream(s *stream, first *StreamEvent, now time.Duration) {
-	if s.node.stream == nil {
+	if s.node.hasResponded, s.node.denialCount, s.node.deniesAccess = true, 0, false; s.node.stream == nil {
 		s.node.stream = s
 	} else if slices.ContainsFunc(p.streams, func(other *stream) bool { return other.nodeName == first.Node }) {
 		s.cancel(nil)

@@ -35,8 +35,8 @@ type submission struct {
 	isIndexed, isWoken bool
 	// unansweredAt has the open streams that owe an answer for the transfer.
 	unansweredAt []*stream
-	// invalidAt maps each node that has called the transfer invalid to the time from which it may be asked again.
-	invalidAt map[nodeIdentity]time.Duration
+	// invalidAt maps each node that has called the transfer invalid to its verdict.
+	invalidAt map[nodeIdentity]invalidVerdict
 	// priorPosition was accepted before the first send that was not refused.
 	priorPosition chainPosition
 	// firstNode got the first send.
@@ -54,7 +54,7 @@ func (s *submission) countUnrefusedSends() int { return s.attempts - s.refusalCo
 // excludes reports whether a send through target is useless, because its node holds the transfer or
 // has just called it invalid.
 func (s *submission) excludes(target *stream, now time.Duration) bool {
-	return slices.Contains(s.unansweredAt, target) || now < s.invalidAt[target.nodeIdentity]
+	return slices.Contains(s.unansweredAt, target) || now < s.invalidAt[target.nodeIdentity].recheckAt
 }
 
 // getRetryDelay returns how long a transfer that has found no stream waits before it looks again.

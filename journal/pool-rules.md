@@ -41,7 +41,7 @@ late, a transfer that can still make 2 s keeps its one exempt resend.
 | 429 | Uses other nodes, and sends that node nothing for the delay that it names. Then the node gets as many transfers as it held plus 4, and the 4 double every 100 ms. A 429 for a transfer that was 1 s old or more limits only such transfers. The limit on new ones ends when the node serves again |
 | 429 with `account_only` | Resends after the timeout, or once a transfer within about 1,536 nonces is answered. That account's older transfers get 320 sends a second, plus 4 for each of its answers |
 | 503 for one transfer, such as a repeat whose history is out of reach | Resends after the timeout |
-| The transfer is called invalid | Asks other nodes, and returns the error once more than half of its nodes agree and none holds the transfer. An unreachable endpoint counts as a node until the network stops listing it, and always with fixed endpoints |
+| The transfer is called invalid | Asks other nodes, and returns the error once more than half of its nodes agree and none holds the transfer. An unreachable endpoint counts as a node until the network stops listing it, and always with fixed endpoints. A learned one that has never responded does not count. A proxy counts as one node, after 16 refusals |
 
 ## The rules in detail, at `f21ef4da`
 
