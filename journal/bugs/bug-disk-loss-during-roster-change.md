@@ -61,6 +61,7 @@ On paper, letting the namesake vote in place of the old key fails on the same st
 **An old disk votes once three checked members of five have answered it.** That ended both stalls with an old disk, beside a lost key and beside a paused validator.
 But in `TestQuorumRestoredWithMemoryDoesNotFork`, four nodes are restored a second apart and vouch for each other, and seed 2 accepted two blocks at height 11.
 A node would have to take over its witnesses' locks and collect their promises, as in Paxos, at each of 32 heights. That is not proved impossible, and was not built.
+The stall shows in 2 of 1,800 seeds of `chaos` with `--roster-changes --max-nodes 10`, 5320 and 6260.
 
 ## Why a lost key cannot be left out of a quorum
 
