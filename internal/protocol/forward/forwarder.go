@@ -54,6 +54,8 @@ type Forwarder struct {
 
 	// inOrderKeys holds keys that a crowded pool has admitted, and that open no gap together with the others.
 	inOrderKeys map[chain.NonceKey]bool
+	// reorderedUntil has the time until which each account counts as reordered.
+	reorderedUntil map[uint32]time.Duration
 	// detoured holds pooled entries that went to a backup instead of the proposer.
 	detoured []*mempool.Entry
 	// proposers are those that pool was last routed to.
@@ -78,7 +80,7 @@ type Forwarder struct {
 func New(context *step.Context, blocks *consensus.Chain, view *peers.View, verifier *verification.Verifier) *Forwarder {
 	return &Forwarder{
 		batches: batchQueue{limits: [classCount]int{recentClass: context.Parameters.BlockTransfers}},
-		step:    context, chain: blocks, peers: view, verifier: verifier, datagramLimits: datagramLimits{},
+		step:    context, chain: blocks, peers: view, verifier: verifier, datagramLimits: datagramLimits{}, reorderedUntil: map[uint32]time.Duration{},
 		pending: link{Queue: mempool.NewQueue(mempool.MaxPending)}, pool: link{Queue: mempool.NewQueue(mempool.MaxPooled), listsWork: true},
 	}
 }
@@ -170,6 +172,7 @@ func (f *Forwarder) NoteChanges(changes *consensus.Changes) {
 	for _, node := range changes.Committed {
 		pendingCount := f.pending.Len()
 		f.settleTransfers(node.Result.ExecutedBlock)
+		f.noteNonceLags(node.Result.Transfers)
 		f.batches.commitBatches(node)
 		f.pool.dropDecidedBatches()
 		f.admission.noteCommit(f.step.Now, pendingCount-f.pending.Len())

@@ -90,7 +90,7 @@ func (f *Forwarder) isAwaitingNonces(entry *mempool.Entry) bool {
 // checkRoom returns nil if the node takes a client's transfer, which has state.
 func (f *Forwarder) checkRoom(transfer *chain.Transfer, state ledger.NonceState, isRecent bool) error {
 	key, account, isTimely := transfer.NonceKey(), transfer.From, isRecent && f.peers.HasQuorum()
-	if f.hasRivalLimit(&f.pending, transfer) {
+	if f.hasRivalLimit(&f.pending, transfer) || (state == ledger.NonceUnused || state == ledger.NonceWaiting) && f.runsAheadOfGaps(key, isRecent) {
 		return ErrAccountFull
 	}
 	if isBarred := state == ledger.NonceBarred; isBarred || state == ledger.NonceWaiting {
@@ -112,9 +112,6 @@ func (f *Forwarder) checkRoom(transfer *chain.Transfer, state ledger.NonceState,
 		if state == ledger.NonceUnused && f.opensGap(key) && !f.hasReservedRoom(key) {
 			return ErrAccountFull // It could become a waiting one too.
 		}
-	}
-	if state == ledger.NonceUnused && f.runsAheadOfGaps(key, isRecent) {
-		return ErrAccountFull
 	}
 	if state == ledger.NonceUnused && !f.admitSubmission(account, isRecent) {
 		return ErrPoolFull
