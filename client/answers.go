@@ -61,7 +61,7 @@ func (p *Pool) receiveEvent(s *stream, event *StreamEvent, now time.Duration) (c
 				entry.callback = nil
 				entry.releaseHolder()
 				entry.leaveHeap()
-				p.backlog.addSends(entry.transfer.From, sendsPerAnswer)
+				p.backlog.noteAnswer(&entry.transfer, now)
 				p.wakeRefused(entry, now)
 				p.stats.Outstanding--
 			}
@@ -114,6 +114,9 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		if entry.releaseHolder(); entry.excludes(s, now) || event.RetryAfterMs > 0 && !event.AccountOnly || p.getRank(s, now) == rankUnusable {
 			p.urgent.insert(entry, entry.createdAt)
 			p.requestStep(now)
+		} else if result.Reason == CodePoolFull && event.AccountOnly && p.backlog.isAheadOfAnswers(&entry.transfer, now) {
+			entry.isRepeat = false
+			p.backlog.insert(entry)
 		} else {
 			entry.timeoutCount++
 			entry.isRepeat = result.Reason == CodeUnavailable || result.Reason == CodeOverloaded

@@ -39,6 +39,9 @@ type backlogQueue struct {
 type accountLimit struct {
 	remainingSends int
 	expiresAt      time.Duration
+	// highestNonce is the greatest that was answered under the limit, and counts until answeredUntil.
+	highestNonce  uint64
+	answeredUntil time.Duration
 }
 
 func (b *backlog) insert(entry *submission) {
@@ -81,6 +84,21 @@ func (b *backlog) addSends(account uint32, count int) {
 	if limit := b.limits[account]; limit != nil {
 		limit.remainingSends = min(limit.remainingSends+count, maxUnanswered)
 	}
+}
+
+// noteAnswer gives the account of transfer further sends, if it is limited.
+func (b *backlog) noteAnswer(transfer *Transfer, now time.Duration) {
+	if limit := b.limits[transfer.From]; limit != nil {
+		limit.highestNonce, limit.answeredUntil = max(limit.highestNonce, transfer.Nonce), now+accountLimitDuration
+		b.addSends(transfer.From, sendsPerAnswer)
+	}
+}
+
+// isAheadOfAnswers reports whether the account of a refused transfer proceeds at lower nonces. The transfer then stays
+// first in its queue: during a timeout, later nonces would get its sends, and be refused too or leave it as a gap.
+func (b *backlog) isAheadOfAnswers(transfer *Transfer, now time.Duration) bool {
+	limit := b.limits[transfer.From]
+	return limit != nil && now < limit.answeredUntil && transfer.Nonce > limit.highestNonce
 }
 
 func (b *backlog) refillLimits(now time.Duration) {

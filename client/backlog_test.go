@@ -144,3 +144,27 @@ func TestAnswerResendsTheRefusedTransfersNearItsNonce(t *testing.T) {
 	}
 	require.Empty(t, s.refusals)
 }
+
+// The nodes take only the nonces that are at most maxLead above the lowest undecided one.
+func TestBacklogKeepsItsOrderAtALimitOnTheLead(t *testing.T) {
+	const transferCount, maxLead = 20_000, 256
+	s := newScript(t, 2, 0)
+	var answers []*Answer
+	for nonce := range uint64(transferCount) {
+		answers = append(answers, s.submitAged(1, nonce, time.Minute))
+	}
+	answeredCount := 0
+	for answeredCount < transferCount {
+		s.advanceWithout(scriptTick, func(peer *scriptedNode, held heldTransfer) bool {
+			isRefused := held.payment.Nonce > uint64(answeredCount+maxLead)
+			if isRefused {
+				s.writeEvent(peer, StreamEvent{Index: held.index, RetryAfterMs: 200, AccountOnly: true, Result: &Result{Status: StatusRefused, Reason: CodePoolFull}})
+			}
+			return isRefused
+		})
+		for answeredCount < transferCount && answers[answeredCount].Status == StatusAccepted {
+			answeredCount++
+		}
+		require.Less(t, s.now, transferCount/maxLead*time.Second, "%d of %d transfers are answered, expected maxLead in each second", answeredCount, transferCount)
+	}
+}
