@@ -226,9 +226,30 @@ Six runs were audited, and passed P1 and P2: the upgrade, 50,000/s, the third pa
 
 **A long overload has a second phase,** which the runs of 12 to 25 s never reached. The last one answered about 41,000/s for 110 s, and then mostly 10,000 to 25,000/s. In that phase the look-ups became fewer, while the pooled transfers rose from 90,000
 to 350,000, the resends grew tenfold, and blocks held a third as many transfers. The ten busiest accounts kept their share of the answers.
-I have not traced it. Transfers that wait at a limit on gaps would fit, and would also explain the demotions as omissions. The same pattern on the full network makes my guess about its look-ups doubtful.
+[The next round](#twelfth-round) traced it. Transfers that wait at a limit on gaps would fit, and would also explain the demotions as omissions. The same pattern on the full network makes my guess about its look-ups doubtful.
 
-**The upgrade** is not traced. By reading, validators in the mode `shared` give no verdicts, so those of release 4 verify most signatures themselves, four times on each machine.
+**The upgrade** was not traced. By reading, validators in the mode `shared` give no verdicts, so those of release 4 verify most signatures themselves, four times on each machine.
+
+## Twelfth round
+
+**Question.** On one machine, the busiest account reaches its gap limit in a long overload, but with 24 validators the goodput falls only if a generator is slow. Is that the second phase of 600 validators, which hold far more transfers
+in flight, and does the bound on a reordered account's lead end it? What does the upgrade from release 4 cost once the new collectors gather verdicts for it?
+
+New machines with IFMA ran these in this order, each on a new network, after 10 s at 40,000/s. The first three overloads had a build that logged its queues. No replay saw a wrong answer. The round used 87 core-hours.
+
+| Run | Result |
+| --- | --- |
+| 150,000/s for 60 s, before | 42,000/s for 55 s, **9,000 to 29,000/s for 80 s,** and then 39,000/s, with **10 demotions.** Stopped after 198 s, at 32,500/s |
+| With the validators' two changes | 54,000/s for 155 s, and **7,000/s for the last 60 s.** 41,000/s in all, and no demotion |
+| With the Pool's change too | 52,000/s for 165 s, and about 19,000/s for the last 20 s. 47,700/s in all, and no demotion |
+| The same without the logging, after 10 s at 50,000/s | **6,000/s for 10 s,** 52,000/s for 160 s, and 16,000/s for the last 20 s. 46,200/s in all. Demotions were not counted. 3 s later, 5,000/s took 161/277/409 |
+| Release 4's upgrade at 30,000/s, with verdicts from the new collectors | 393/**4,125**/**6,101** |
+| The same without them | 376/**1,596**/**3,422** |
+
+[The second phase](bugs/bug-long-overload-reaches-gap-limit.md) is the gap limit, and [the upgrade's delay](bugs/bug-upgrade-under-load-is-late.md) is not the missing verdicts.
+
+**The fourth run began badly, which I have not traced.** Its 50,000/s came seconds after `up`, and took 5,804/**8,057**/**9,619**. The three runs at 40,000/s had a p99 of about 650 ms, and I have no such cold start of the earlier build.
+Its audit was stopped after a minute, at a sixth of the transfers. I did not measure the capacity of these machines.
 
 ## The figures in detail, at `f21ef4da`
 

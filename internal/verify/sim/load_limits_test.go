@@ -106,6 +106,29 @@ func TestP3NearCapacityAcrossARestart(t *testing.T) {
 	}
 }
 
+// Release 4 runs chain.VerifyBudgeted by default.
+func TestP3NearCapacityAcrossAnUpgradeFromVerdictsToSharedChecks(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "late-on-saturated-cores", findViolatingSeed(loadLimitSeedCount, func(seed uint64) error {
+		findLateTransfer := func(isUpgraded bool) error {
+			c := newZipfCluster(t, seed, chain.VerifyBudgeted, 12, 4, 2)
+			if c.startLoad(4500, 2*time.Second); isUpgraded {
+				for _, n := range c.nodes {
+					n.verifyMode = chain.VerifyShared // It applies from the node's next start.
+				}
+				c.upgradeInBatches()
+			}
+			since := c.now
+			c.runFor(idleDelay + 2*time.Second)
+			return c.findLateTransfer(t, since)
+		}
+		if violation := findLateTransfer(true); violation != nil && findLateTransfer(false) == nil {
+			return violation
+		}
+		return nil
+	}))
+}
+
 func TestP3NearCapacityWithForgeriesOnLenientValidators(t *testing.T) {
 	const lenientCount, forgeryCount, forgeryInterval = 5, 10, 500 * time.Millisecond
 	runInBothVerifyModes(t, "a fifth", func(t *testing.T, mode chain.Verification) {
