@@ -336,10 +336,6 @@ func (w *world) runFaultyRollout(random *rand.Rand) {
 
 func (w *world) runFault(random *rand.Rand) {
 	kind := drawElement(random, []string{"pause"}, []string{"kill"}, []string{"kill"}, []string{"partition"}, []string{"slow", "--delay", "300ms", "--loss", "0.1"})
-	if kind[0] == "partition" || kind[0] == "slow" {
-		endExemption := w.exemptFromLatency()
-		defer w.changeEpisode(func(e *episodeState) { e.endExemptions = append(e.endExemptions, endExemption) })
-	}
 	w.operate(random, operation{arguments: slices.Concat([]string{"fault"}, kind, w.drawNames(random, 3), []string{"--for", drawFaultDuration(random).String()})})
 	// The command takes another action's SIGSTOP for a permanent pause, which it keeps or renews.
 	if w.getEpisode().actionCount > 1 && w.checkProcesses("no pause", func(running *nodeProcess) bool { return running.GetState() == process.Running }) != nil {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -329,8 +330,27 @@ func (w *world) restoreImage(image diskImage, relativePath string) {
 		if _, err := os.Stat(filepath.Join(image.path, relativePath)); err != nil {
 			return nil
 		}
-		w.hasCopiedData.Store(true)
+		defer w.recordCopiedHistories(image.machine, path)
 		return cmp.Or(os.RemoveAll(path), copyTree(filepath.Join(image.path, relativePath), path))
+	})
+}
+
+// recordCopiedHistories adds the histories of target at or below copiedPath to copiedHistories.
+func (w *world) recordCopiedHistories(target *computer, copiedPath string) {
+	for _, dataPath := range listDataPaths(target) {
+		if path := filepath.Join(dataPath, "history"); strings.HasPrefix(path+"/", copiedPath+"/") && statefile.Exists(path) {
+			w.copiedHistories.LoadOrStore(filepath.Base(filepath.Dir(dataPath)), time.Now())
+		}
+	}
+}
+
+// hasRunCopiedArchive reports whether an archive node has run on a copied history, and so may have marked its stores as shared.
+func (w *world) hasRunCopiedArchive() bool {
+	return readLocked(w, func() bool {
+		return slices.ContainsFunc(w.nodes, func(started *nodeProcess) bool {
+			copiedAt, isCopied := w.copiedHistories.Load(started.config.Name)
+			return isCopied && started.wasArchive && !started.StartedAt.Before(copiedAt.(time.Time))
+		})
 	})
 }
 
@@ -352,9 +372,9 @@ func (w *world) reinstallHost(host *computer, keepsData bool) {
 		err = cmp.Or(os.Rename(host.directory, oldDirectory), os.RemoveAll(filepath.Join(host.Root, "var")))
 		paths, _ := filepath.Glob(filepath.Join(oldDirectory, "nodes", "n*", "data"))
 		for _, path := range filterSlice(paths, func(string) bool { return keepsData }) {
-			w.hasCopiedData.Store(true)
 			err = cmp.Or(err, copyTree(path, host.directory+strings.TrimPrefix(path, oldDirectory)))
 		}
+		w.recordCopiedHistories(host, host.directory)
 		return cmp.Or(err, os.RemoveAll(oldDirectory))
 	})
 	w.addReleases(host)

@@ -200,13 +200,9 @@ func (w *world) readStoredHeights() (stored heights) {
 	return uniteHeights(stored)
 }
 
-// subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history.
-// A drained node never starts.
+// subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history, or 'up' that of a drained node.
 func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
 	for _, path := range dataPaths {
-		if statefile.Exists(filepath.Join(filepath.Dir(path), "drained")) {
-			continue
-		}
 		head, _, _ := store.ReadHead(path)
 		for _, gap := range missing.Subtract(newHeights(1, min(readSnapshotHeight(path), getLastHeight(readIntactHeights(path))))) {
 			last := min(gap.Last, head)
@@ -299,10 +295,10 @@ func (w *world) checkAnswersSurvivedPowerLoss(target *computer) {
 }
 
 // findSurvivingHeight returns the highest block of the reference that a node's disk has accepted, among the machines
-// whose files no fault of this episode has touched.
-func (w *world) findSurvivingHeight() (highest uint64) {
+// whose files no fault of this episode has touched, and whose agents are not at destroyedAddresses.
+func (w *world) findSurvivingHeight(destroyedAddresses ...string) (highest uint64) {
 	for _, directory := range w.listNodeDirectories() {
-		if w.hostCount > 0 && findAgent(directory.machine) == nil { // A recovery counts a host that is silent from its start as lost.
+		if slices.Contains(destroyedAddresses, directory.machine.getAgentAddress()) {
 			continue
 		}
 		directory.machine.ReadDisk(func() {

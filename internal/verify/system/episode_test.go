@@ -51,8 +51,6 @@ type episodeState struct {
 	minSurvivingHeight uint64
 	// latencyExemptionCount is the number of faults whose share of the roster the monitor cannot see.
 	latencyExemptionCount int
-	// endExemptions belong to the faults that last until the remedies heal them.
-	endExemptions []func()
 	// disturbanceCounts has the number of disk faults in each scope.
 	disturbanceCounts map[nodeScope]int
 	// unfinishedCommands are repeated among the remedies.

@@ -227,7 +227,6 @@ func (w *world) slowLinks(random *rand.Rand) {
 	fault := w.drawSides(random)
 	fault.link = virtual.Link{Delay: drawElement(random, 150*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond)}
 	w.writeLine("test", "delaying %v to %v by %s", fault.sources, fault.destinations, fault.link.Delay)
-	defer w.exemptFromLatency()() // The simulator measures slow links, and the README lists their misses.
 	defer w.links.addFault(fault)()
 	w.sleep(drawFaultDuration(random))
 }

@@ -2,6 +2,7 @@ package system
 
 import (
 	"errors"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/platform/process"
+	"rowena.example/snownet/internal/platform/statefile"
 )
 
 const (
@@ -53,7 +55,7 @@ func (w *world) monitorNodes() {
 // visitNode updates the status of running, and reports whether it counts among the 80% of P3. A node that has
 // voted counts until a fault or a command hits it, so a stall without a cause is a violation.
 func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool) {
-	isDisturbed := running.GetState() != process.Running || isFaulty(running.release) || w.links.isDisturbed(running.Machine.GetIP())
+	isDisturbed := running.GetState() != process.Running || isFaulty(running.release) || w.links.isDisturbed(running.Machine.GetIP()) || running.hasLinkFault()
 	if running.GetState() == process.Running {
 		status = running.node.GetStatus()
 	}
@@ -65,12 +67,21 @@ func (w *world) visitNode(running *nodeProcess) (status client.Status, isUp bool
 		faultCount := w.episode.disturbanceCounts[nodeScope{machine: running.Machine}] + w.episode.disturbanceCounts[nodeScope{running.Machine, running.config.Name}]
 		isDisturbed = isDisturbed || faultCount > 0 || !status.Member || status.Health == client.HealthDraining || status.Health == client.HealthDiverged
 		running.status, running.isUp = status, !isDisturbed && (running.isUp || status.Voting && status.Health == client.HealthServing)
-		isUp = running.isUp
+		isUp, running.wasArchive = running.isUp, running.wasArchive || status.Archive
 		if status.Health == client.HealthDiverged && !w.hasRunFaultyRelease && w.episode.destroyedDiskCount == 0 && len(w.chain.epochStarts) == 0 {
 			w.failLocked("P2", "%s has diverged without a faulty release or a lost disk: %s", status.Name, status.Reason)
 		}
 	})
 	return status, isUp
+}
+
+// hasLinkFault reports whether 'fault partition' or 'fault slow' applies to the node. Its record has the fault for as long as the process may.
+func (n *nodeProcess) hasLinkFault() bool {
+	stored, _ := statefile.ReadJSON[struct { // A hand-started node has no record.
+		Cuts       []uint64
+		LinkFaults []struct{} `json:"link_faults"`
+	}](filepath.Join(filepath.Dir(n.config.ControlFile), "record.json"))
+	return len(stored.Cuts)+len(stored.LinkFaults) > 0
 }
 
 // checkExitIsJustified fails if a node has exited with err in an episode without a fault of a disk, or for lack of space after it has loaded its state.

@@ -106,6 +106,8 @@ type nodeProcess struct {
 	status client.Status
 	// isUp is set from the time at which the node votes and serves, until a fault hits it.
 	isUp bool
+	// wasArchive is set once the configuration or a status has had the archive role.
+	wasArchive bool
 	// answeredHeight is the highest block for which the process has given a final answer.
 	answeredHeight uint64
 	// earlierHeight and earlierEpoch are those of the highest answer of any node before the process started.
@@ -142,7 +144,7 @@ func (w *world) runNode(ctx context.Context, self *machine.Process, release stri
 	if err != nil {
 		return err
 	}
-	w.registerNode(&nodeProcess{Process: self, config: config, release: release, node: started, isRestored: isRestored})
+	w.registerNode(&nodeProcess{Process: self, config: config, release: release, node: started, isRestored: isRestored, wasArchive: config.Archive})
 	go func() {
 		for !isClosed(self.Exited()) {
 			select {

@@ -193,15 +193,15 @@ func (w *world) applyRemedies(round int) (isComplete bool) {
 	diverged := status.listNames(func(listed nodeStatus) bool {
 		return listed.Health == client.HealthDiverged && !isFaulty(listed.Release)
 	})
-	for _, directory := range filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive && slices.Contains(diverged, other.name) }) {
-		// The forced command may remove a last copy. Only an archive node must restore its blocks from the quarantine.
-		directory.machine.ReadDisk(func() { w.endangerHeights(readHeldHeights(directory.getDataPath()))() })
+	if len(diverged) > 0 && !run(append([]string{"restart", "--resync"}, diverged...)...) {
+		for _, directory := range filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return !other.isArchive && slices.Contains(diverged, other.name) }) {
+			// The forced command may remove a last copy. Only an archive node must restore its blocks from the quarantine.
+			directory.machine.ReadDisk(func() { w.endangerHeights(readHeldHeights(directory.getDataPath()))() })
+		}
+		runOnNames(diverged, "restart", "--resync", "--force")
 	}
-	runOnNames(diverged, "restart", "--resync", "--force")
 	var unfinished []func()
-	w.changeEpisode(func(e *episodeState) {
-		unfinished, e.unfinishedCommands, e.endExemptions = slices.Concat(e.endExemptions, e.unfinishedCommands), nil, nil
-	})
+	w.changeEpisode(func(e *episodeState) { unfinished, e.unfinishedCommands = e.unfinishedCommands, nil })
 	for _, finish := range unfinished {
 		finish()
 	}
@@ -336,7 +336,7 @@ func (w *world) recoverChain(operator *computer, status networkStatus, round int
 		started, hasSucceeded = w.recoverWithoutUnreadDisks(operator, flags)
 	}
 	// No copied network has run, so the blocks that only a store has are this chain's.
-	if stored := storedBranchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(stored) == 1 && w.hasCopiedData.Load() && !w.hasRivalBranch.Load() {
+	if stored := storedBranchPattern.FindAllStringSubmatch(started.getErrorText(), -1); len(stored) == 1 && w.hasRunCopiedArchive() && !w.hasRivalBranch.Load() {
 		flags = append(flags, "--keep", stored[0][1])
 		started, hasSucceeded = w.recoverWithoutUnreadDisks(operator, flags)
 	}
@@ -372,12 +372,19 @@ func listUnreadDiskFlags(finished *command) []string {
 	return nil
 }
 
+// excuseUnreadHosts lets the next epoch drop the blocks that only the hosts in the result of listUnreadDiskFlags hold.
+func (w *world) excuseUnreadHosts(flags []string) {
+	height := w.findSurvivingHeight(strings.Split(flags[1], ",")...)
+	w.changeEpisode(func(e *episodeState) { e.survivingHeight = min(e.survivingHeight, max(height, e.minSurvivingHeight)) })
+}
+
 // recoverWithoutUnreadDisks repeats a recovery that is refused for unread disks, and gives those up.
 func (w *world) recoverWithoutUnreadDisks(operator *computer, flags []string) (_ *command, hasSucceeded bool) {
 	started := w.startCommand(operator, w.formatRecovery(flags...)...)
 	if hasSucceeded = started.wait(); hasSucceeded || listUnreadDiskFlags(started) == nil {
 		return started, hasSucceeded
 	}
+	w.excuseUnreadHosts(listUnreadDiskFlags(started))
 	started = w.startCommand(operator, w.formatRecovery(slices.Concat(flags, listUnreadDiskFlags(started))...)...)
 	return started, started.wait()
 }
@@ -387,6 +394,7 @@ func (w *world) operateRecovery(random *rand.Rand, operator *computer, flags ...
 	var unreadFlags []string
 	planned := operation{arguments: w.formatRecovery(flags...), operator: operator, handleExit: func(finished *command) { unreadFlags = listUnreadDiskFlags(finished) }}
 	if !w.operate(random, planned) && unreadFlags != nil {
+		w.excuseUnreadHosts(unreadFlags)
 		planned.arguments = append(planned.arguments, unreadFlags...)
 		w.operate(random, planned)
 	}

@@ -106,9 +106,11 @@ func (w *world) workBesideFault(random *rand.Rand) {
 	}
 	w.writeLine("test", "%s is %s", victim.name, fault.name)
 	w.requireOperator()
-	endExemption := w.exemptFromLatency()
-	w.changeEpisode(func(e *episodeState) { e.endExemptions = append(e.endExemptions, endExemption) })
-	defer w.disturbMachine(victim.machine)()
+	scope := nodeScope{victim.machine.Machine, victim.name}
+	if fault.hitsHost {
+		scope.name = ""
+	}
+	defer w.disturbNodes(scope)()
 	defer fault.apply(victim)()
 	w.sleep(3*time.Second + drawFaultDuration(random))
 	hasArchive := slices.ContainsFunc(others, func(other nodeDirectory) bool { return other.isArchive })
@@ -173,10 +175,7 @@ func (w *world) workAtBareQuorum(random *rand.Rand) {
 		return
 	}
 	w.requireOperator()
-	endExemption := w.exemptFromLatency()
-	w.changeEpisode(func(e *episodeState) {
-		e.endExemptions, e.hasDeletingCommand = append(e.endExemptions, endExemption), true
-	})
+	w.changeEpisode(func(e *episodeState) { e.hasDeletingCommand = true })
 	w.requireCommand(w.operators[0], append([]string{"fault", drawElement(random, "partition", "partition", "kill", "pause")}, listNames(directories[quorumSize:])...)...)
 	arguments := drawElement(random, []string{"restart", "--resync", voter}, []string{"restart", "--resync", voter}, []string{"drain", voter})
 	finished := w.startCommand(drawElement(random, w.operators...), append(arguments, "--timeout=20s")...)

@@ -113,9 +113,9 @@ type world struct {
 	isSwitchingTLS atomic.Bool
 	// hasRivalBranch is set once a disk may hold dropped blocks. A drained node keeps them beyond the episode.
 	hasRivalBranch atomic.Bool
-	// hasCopiedData is set once a copy has replaced a node's directory. An archive node then marks its stores as shared.
-	hasCopiedData atomic.Bool
-	// supersededInstances has the instances whose nodes ran from another copy when that copy's host was to be removed.
+	// copiedHistories has, by the name of each node whose history a copy has replaced, the first time of that.
+	copiedHistories sync.Map
+	// supersededInstances has the instances whose nodes ran from another copy, which 'host remove' has deleted.
 	supersededInstances sync.Map
 	workers             sync.WaitGroup
 	links               *linkTable
