@@ -143,14 +143,18 @@ func (w *world) findMissingHeights(ignoredNames []string) heights {
 	listDataPaths := func(target *computer) []string {
 		return filterSlice(listDataPaths(target), func(path string) bool { return !slices.Contains(ignoredNames, filepath.Base(filepath.Dir(path))) })
 	}
-	for _, target := range machines {
-		if len(missing) > 0 {
-			target.ReadDisk(func() { missing = missing.Subtract(readIntactHeights(listDataPaths(target)...)) })
-		}
-	}
-	for _, target := range machines {
-		if len(missing) > 0 {
-			target.ReadDisk(func() { missing = subtractLoggedHeights(missing, listDataPaths(target)...) })
+	subtractHistory := func(missing heights, dataPath string) heights { return missing.Subtract(readIntactHeights(dataPath)) }
+	for _, subtractHeld := range []func(heights, string) heights{subtractHistory, subtractLoggedHeights} {
+		for _, target := range machines {
+			if len(missing) == 0 {
+				break
+			}
+			target.ReadDisk(func() {
+				for _, path := range listDataPaths(target) {
+					shared := missing.Subtract(w.listDroppedHeights(path))
+					missing = uniteHeights(missing.Subtract(shared), subtractHeld(shared, path))
+				}
+			})
 		}
 	}
 	if len(missing) > 0 {
@@ -200,20 +204,36 @@ func (w *world) readStoredHeights() (stored heights) {
 	return uniteHeights(stored)
 }
 
-// subtractLoggedHeights leaves out the blocks in the logs of dataPaths, from which a start restores the history, or 'up' that of a drained node.
-func subtractLoggedHeights(missing heights, dataPaths ...string) heights {
-	for _, path := range dataPaths {
-		head, _, _ := store.ReadHead(path)
-		for _, gap := range missing.Subtract(newHeights(1, min(readSnapshotHeight(path), getLastHeight(readIntactHeights(path))))) {
-			last := min(gap.Last, head)
-			first := last + 1
-			for ; first > gap.First; first-- {
-				if _, err := store.ReadAcceptedHeader(path, first-1); err != nil {
-					break
-				}
+// listDroppedHeights returns the heights at which a drained node can hold only blocks that a later epoch has dropped.
+func (w *world) listDroppedHeights(dataPath string) heights {
+	directory := filepath.Dir(dataPath)
+	if !statefile.Exists(filepath.Join(directory, "drained")) {
+		return nil
+	}
+	return readLocked(w, func() (dropped heights) {
+		for _, start := range w.chain.epochStarts {
+			if !slices.ContainsFunc(w.nodes, func(started *nodeProcess) bool {
+				return started.config.Name == filepath.Base(directory) && (started.exitedAt.IsZero() || started.exitedAt.After(start.seenAt))
+			}) {
+				dropped = uniteHeights(dropped, newHeights(start.height, math.MaxUint64-1))
 			}
-			missing = missing.Subtract(newHeights(first, last))
 		}
+		return dropped
+	})
+}
+
+// subtractLoggedHeights leaves out the blocks in the log of dataPath, from which a start restores the history, or 'up' that of a drained node.
+func subtractLoggedHeights(missing heights, dataPath string) heights {
+	head, _, _ := store.ReadHead(dataPath)
+	for _, gap := range missing.Subtract(newHeights(1, min(readSnapshotHeight(dataPath), getLastHeight(readIntactHeights(dataPath))))) {
+		last := min(gap.Last, head)
+		first := last + 1
+		for ; first > gap.First; first-- {
+			if _, err := store.ReadAcceptedHeader(dataPath, first-1); err != nil {
+				break
+			}
+		}
+		missing = missing.Subtract(newHeights(first, last))
 	}
 	return missing
 }
