@@ -16,6 +16,39 @@ The product changed between the batches. Since [the takeover fixes](takeovers-in
 | 43908, 43934, and 21 with only `remove-host` | [An announcement](bugs/bug-announcement-outlasts-its-command.md), [a missed drain](bugs/bug-missed-drain-known-to-one-directory.md), [`add`](bugs/bug-add-refused-beside-draining-nodes.md) | Fixed later |
 | 45405 | [Open leads](open-leads.md) | Open |
 
+## After the speed work
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 51411 | [`churn` left a node stopped](bugs/bug-churn-leaves-node-stopped.md) | Fixed |
+| 60145 | [An interrupted deletion](bugs/bug-interrupted-deletion-looks-unmounted.md), and then [an error of the test](bugs/bug-system-test-repairs-superseded-archive.md) | Fixed, and corrected |
+| 70394 | [A dropped block counted as a copy](bugs/bug-system-test-counts-dropped-blocks.md) | Corrected |
+
+A `+` marks the [stricter checks](weakened-tests.md#excuses-that-followed-a-failure) or a fix on top of that commit. A run with proposer faults has 24 of them.
+
+| Commit | Seeds | Runs | Failed | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| cba19644 | 1–100 | 100 |  | 0.54 s |
+| cba19644 | 101–200 | 100 |  | 0.53 s |
+| cba19644 | 201–300 | 100 |  | 0.59 s |
+| cba19644 | 301–400 | 100 |  | 0.72 s |
+| 5f0376ae | 401–500 | 100 |  | 0.92 s |
+| 5f0376ae+ | 60001–60070, only faults of links and minorities | 70 |  | 0.78 s |
+| 5f0376ae+ | 60101–60170, only disk sequences | 70 | 60145 | 0.70 s |
+| 15b67565+ | 501–600 | 100 |  | 0.96 s |
+| 15b67565+ | 601–700, default verification | 100 |  | 0.59 s |
+| 15b67565+ | 9400–9411, 13 nodes, default verification | 12 |  | 0.16 s |
+| 15b67565+ | 70001–70100 | 100 |  | 0.71 s |
+| 15b67565+ | 70101–70200 | 100 |  | 0.66 s |
+| 708ae526+ | 70201–70300, default verification | 100 |  | 0.77 s |
+| 708ae526+ | 70301–70400 | 100 | 70394 | 0.80 s |
+| 708ae526+ | 80001–80075, proposer faults in layout 3,2,5,1,30 | 75 |  | 1.04 s |
+| ff3d2388+ | 1–100 | 100 |  | 0.68 s |
+| a1ed80b7+ | 70401–70500 | 100 |  | 0.61 s |
+| a1ed80b7+ | 101–200 | 100 |  | 0.52 s |
+| a1ed80b7+ | 80101–80175, proposer faults in layout 5,3,5,0,30, default verification | 75 |  | 0.94 s |
+| a1ed80b7+ | 70501–70600 | 100 |  | 0.79 s |
+
 ## On the main branch
 
 Seeds 601 to 700, and every fifth from 40001 on, use the default verification.

@@ -199,3 +199,25 @@ A model that had written neither change judged them by reading, and did not run 
 | --- | --- |
 | 3e821e4e: `TestFeeExampleIsRehearsed` accepts a wrong `insufficient_funds` as well as a wrong balance | Slightly less strict, and justified. The failed run had detected the overcharge, with 350 violations of P2, but lists only the first ten. The test still requires exit status 1, a violation of P2 with a symptom of the fee, and a pass of the run that declares the fee. A run in which the rejections come first no longer shows that the comparison of balances detects the fee |
 | 934062c6: the Go and SDK tests of the receiver's key | As strict or stricter. The expected failure became assertions on three chains. The one case that is no longer malformed, a key in a transfer to another account, is now required to be refused by the API, execution and the audit. One pattern in execution accepts the new error for every case, but each block must still be refused |
+
+## Excuses that followed a failure
+
+A model that had written none of these judged each against the fault model. [The batches](system-test-batches.md#after-the-speed-work) ran the stricter checks.
+
+| Excuse | Verdict | Now |
+| --- | --- | --- |
+| The system test had no P3 check beside a slow link, `fault partition`, `fault slow`, an impaired minority or a bare quorum | Weaker than the promise: such a node counts among the 20%, and must delay nobody else | Only the affected nodes count as down. No transfer was late |
+| Its forced resync of a diverged node may remove a last copy | Justified only if the unforced command refuses, which the test never tried | It forces the resync, and excuses those blocks, only after that has failed |
+| A drained node's log is no copy (41c1a502) | Outdated: it covered a bug that has been fixed, and let the test discard those blocks | It is a copy again, so an archive node must get its blocks |
+| A recovery may drop a disk whose agent is down | Outdated: `recover` now refuses that | Only a host that `--destroyed` names is excused |
+| A block without a proof may be discarded (20ca0614) | Justified. It needs the loss of the span's last block and of every ID list, and the refusal of `adopt-history`. Serving it could be a wrong answer | Unchanged |
+| The episodes draw no clone | A gap, and no excuse. `TestCloneDoesNotTakeTheAddressOfARunningNode` is an ordinary test, and `return-replaced-host` starts a second process of a name | Unchanged |
+| Any restored directory justified `recover --keep` (977d53f0) | Wider than its cause | An archive node must have run on a copied history |
+| An unused copy was no node from the start of a `host remove` (a4176b62) | Wider than its cause | Only once the removal has deleted the copy that ran |
+| A fork that stalls below the answered height need not give `chain_replaced` (398fff0d, 2be074af) | Justified, by reading. A restored quorum is beyond the fault model, and a node below a position's height cannot refute it. The test requires the stall, no confirmed answer, and the refutation at the node's own height | Unchanged |
+| The simulator's client resends through a productive node (f1e189c1) | Justified, by reading: `findOtherStream` has that rule, and the system test times the real `Pool`. Nothing times the Python and TypeScript clients beside nodes that cannot forward | Unchanged |
+| The family `verdicts` changes the build of repaired machines | Not justified: the stall that it avoids is within the fault model. It hides nothing only because `backed-forgery-beside-lost-key` has an expected failure | Unchanged. It must go when that bug is fixed |
+| `MaxTakeoverTime` rose from 700 to 900 ms (e7d80a27) | A change of the product. The test's assertions are those of its first commit, and include the latency | Unchanged |
+| The rollback to release 2 was deleted | Justified. `TestRelease4AgreesWithThisBuildDuringAnUpgradeAndARollback` does the same under load, with the release to which a rollback is supported | Unchanged |
+| `RacersThatAllCannotRelayDelayNoTransfer` runs 123 seeds | Justified by its cost. Seeds 1 to 1,000 pass, in 95 s of one core | Unchanged |
+| The end-to-end tests only log latency | Justified on a shared machine. The system test enforces P3 on the same programs in virtual time, but counts no CPU time | Unchanged |
