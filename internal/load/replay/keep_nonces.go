@@ -87,6 +87,17 @@ func (uses nonceUses) listUnexpectedLosses(gapNonces map[uint32][]uint64) map[ch
 	return losses
 }
 
+// listForeignUses returns the transfers that are no rows of the trace.
+func (uses nonceUses) listForeignUses() map[chain.NonceKey]chain.Payment {
+	payments := map[chain.NonceKey]chain.Payment{}
+	for key, use := range uses {
+		if use.State == ledgerclient.NonceUsed && !use.isRow {
+			payments[key] = use.Payment
+		}
+	}
+	return payments
+}
+
 // listReferences returns the reference of each use that has one, by its other fields.
 func (uses nonceUses) listReferences() map[chain.Payment]uint64 {
 	references := map[chain.Payment]uint64{}

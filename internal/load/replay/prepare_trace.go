@@ -83,6 +83,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		return err
 	}
 	recorded.applyManifest(r.manifest, keptReferences, r.usedForms)
+	recorded.foreignUses = uses.listForeignUses()
 	if r.isResumed() {
 		if err := r.proveResumable(ctx, recorded); err != nil {
 			return fmt.Errorf("--resume: nothing was sent: %w", err)

@@ -43,6 +43,8 @@ type recordedLoad struct {
 	usedForms      usedForms
 	// unexpectedLosses has the nonces whose first rows the model takes for repeats, although they were never paid.
 	unexpectedLosses map[chain.NonceKey]bool
+	// foreignUses has the transfers that have used a row's kept nonce without being a row.
+	foreignUses map[chain.NonceKey]chain.Payment
 	// resumedNextNonces has the next nonces at the start of a resumed run, and is nil for any other.
 	resumedNextNonces []uint64
 }
@@ -137,6 +139,13 @@ func (l *recordedLoad) isRivalDue(rowCount, injectedCount uint64) bool {
 	return len(l.accounts) > 1 && isConflictDue(injectedCount, rowCount+injectedCount+1, l.options.DoubleSpend)
 }
 
+// findEarlierRival returns the receiver of the transfer that has used the nonce of row, if another seed could have drawn it as the rival.
+func (l *recordedLoad) findEarlierRival(row chain.Payment) (receiver uint32, isFound bool) {
+	winner, isUsed := l.foreignUses[row.NonceKey()]
+	_, isTraceAccount := slices.BinarySearch(l.accounts, winner.To)
+	return winner.To, isUsed && isTraceAccount && winner.To != row.To && winner.Amount == row.Amount && winner.Reference == row.Reference
+}
+
 // limitSchedule ends the schedule at Options.Duration or, if that is 0, after maxRowCount of the trace's rows.
 func (l *recordedLoad) limitSchedule(ctx context.Context, maxRowCount uint64) error {
 	limit := l.options.Duration
@@ -207,6 +216,9 @@ func (l *recordedLoad) listSteps() iter.Seq2[step, error] {
 				rival := row.Payment
 				receiverIndex, _ := slices.BinarySearch(l.accounts, row.To)
 				rival.To = l.accounts[(receiverIndex+1+random.IntN(len(l.accounts)-1))%len(l.accounts)]
+				if receiver, isFound := l.findEarlierRival(row.Payment); isFound {
+					rival.To = receiver
+				}
 				rival.PublicKey = l.trace.ReceiverKeys[rival.To]
 				rival = l.usedForms.chooseForm(rival)
 				next.rows = append(next.rows, plannedRow{index: l.trace.RowCount + injectedCount, payment: rival, expected: l.model.executePayment(rival)})

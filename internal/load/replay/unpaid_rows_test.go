@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestResumeWithoutFlagsFinishesAnExtendedReplay(t *testing.T) {
@@ -97,7 +96,19 @@ func TestRepeatedKeptNoncesAcceptTheRivalsOfAnotherSeed(t *testing.T) {
 	require.NoError(t, first.Check())
 	options.Seed = 2
 	second, _ := network.runLoad(t.Context(), options)
-	knownissue.ExpectFailure(t, "repeated-kept-nonces-blame-own-rivals", second.Check())
+	require.NoError(t, second.Check())
+}
+
+func TestTransferOfAnotherAmountIsNoEarlierRival(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t, 1, 10, 100)
+	for sender := range uint32(4) {
+		network.submitAsOtherClient(chain.Payment{From: sender, To: 5, Amount: 2})
+	}
+	network.waitUntilUsed(4)
+	path := writeTrace(t, traceHeader+"0,0,4,1,0\n0,1,4,1,0\n0,2,4,1,0\n0,3,4,1,0\n0,4,5,1,0\n")
+	summary, _ := network.runLoad(t.Context(), Options{TracePath: path, KeepNonces: true, DoubleSpend: 0.25, Seed: 1})
+	require.ErrorContains(t, summary.Check(), "4 payments of the trace were not made")
 }
 
 // Release 4 gave the first trace's row without a nonce the nonce that the second trace keeps, and expected a repeat there.
