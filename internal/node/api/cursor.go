@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -32,8 +31,11 @@ type cursor struct {
 	position client.Position
 }
 
-func (c cursor) String() string {
-	return strings.TrimSuffix(fmt.Sprintf("%d-%d-%s", c.next.Height, c.next.Index, c.position), "-")
+func (c cursor) String() string { return formatCursor(c.next, c.position.String()) }
+
+// formatCursor takes the text of the position, which all cursors of a page share.
+func formatCursor(next chain.Location, positionText string) string {
+	return strings.TrimSuffix(strconv.FormatUint(next.Height, 10)+"-"+strconv.Itoa(next.Index)+"-"+positionText, "-")
 }
 
 func parseCursor(text string) (parsed cursor, err error) {

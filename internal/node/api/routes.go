@@ -116,10 +116,13 @@ func (s *Server) buildConfig() huma.Config {
 
 // jsonFormat writes a json.RawMessage as it is, where huma would scan and copy it outside the budget.
 var jsonFormat = huma.Format{Unmarshal: json.Unmarshal, Marshal: func(writer io.Writer, value any) (err error) {
-	if data, isEncoded := value.(json.RawMessage); isEncoded {
-		_, err = writer.Write(append(data, '\n'))
-	} else {
+	switch typed := value.(type) {
+	case json.RawMessage:
+		_, err = writer.Write(append(typed, '\n'))
+	case *apiError: // Thousands of connections may get 429. For a small read, the new stack would cost a fifth of its time.
 		runOnNewStack(func() { err = huma.DefaultJSONFormat.Marshal(writer, value) })
+	default:
+		err = huma.DefaultJSONFormat.Marshal(writer, value)
 	}
 	return err
 }}

@@ -204,10 +204,11 @@ func (s *Server) describeStatement(query *statementQuery, statement *chain.State
 		HasMore: statement.Next.Height <= state.AcceptedHeight, FromHeight: query.after.next.Height, ThroughHeight: min(statement.Next.Height-1, state.AcceptedHeight),
 		AcceptedHeight: state.AcceptedHeight, ChainView: latest.getChainView(),
 	}
+	positionText := next.position.String()
 	for index, entry := range statement.Entries {
 		page.Transfers[index] = client.StatementTransfer{
 			ID: entry.FormatID(s.genesis.Hash), Height: entry.Height, Index: entry.Index, TimeUnixMs: entry.TimeMs,
-			Cursor: cursor{chain.Location{Height: entry.Height, Index: entry.Index + 1}, next.position}.String(),
+			Cursor: formatCursor(chain.Location{Height: entry.Height, Index: entry.Index + 1}, positionText),
 		}
 		page.Transfers[index].Payment, page.Transfers[index].Kind = describePayment(entry.Payment, entry.OpenedAccount)
 		page.Transfers[index].Status, page.Transfers[index].Reason = describeOutcome(entry.Outcome)
