@@ -44,5 +44,5 @@ Beside release 4, every look-up needs a download, and 200 scattered repeats a se
 ## What remains
 
 - An archive reads and checksums the whole block for each look-up, which is two thirds of the 0.41 ms. That caps it at about 600 a second in full blocks for each core. More needs a checksum for each chunk on disk.
-- The download of a block from a history store is outside the budget, since a slow store must hold no turn. The search that follows it is inside.
+- The download of a block from a history store holds no turn, and has [a budget of bytes](bugs/bug-store-downloads-lack-budget.md).
 - Digests are in memory only.

@@ -32,6 +32,6 @@ against 1,210 before the change. Now a refusal returns them to the throttle, and
 
 **Cost.** A node has 32 calls to one peer instead of 64. In virtual time, 1,024 look-ups at an archive that takes 1.2 s for each need 42 s instead of 19 s.
 
-**Not measured.** Hundreds of nodes that all ask one archive at once can still exceed its 1,024 streams.
+**Not measured.** Hundreds of nodes that all ask one archive at once could still exceed its 1,024 streams. Later fixes changed [the first window](bug-first-lookups-exceed-archive-streams.md) and [the bypasses](bug-paused-archive-spends-bypasses.md).
 
 **Tests.** `TestSlowArchiveDoesNotMultiplyCallsOrStreams`, `TestLookupsReachAnotherHolderBesideAnArchiveThatNeverAnswers`.

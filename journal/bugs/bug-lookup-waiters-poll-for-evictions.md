@@ -10,7 +10,7 @@ With up to 32 workers for each request, thousands of those goroutines and their 
 
 **Fix.** The two limits on look-ups have no eviction. The 80 batches took 1.0 to 2.3 s, and neither they nor 160 batches had a refusal.
 
-**Cost.** None known. The 160 batches still took 3.4 to 7.4 s, which is an [open lead](../open-leads.md).
+**Cost.** None known. The 160 batches still took 3.4 to 7.4 s, before [the memory limit counted the stacks](../route-budgets.md). They were not timed again.
 
 **Tests.** `TestLookupsThatWaitForASlotStartNoEvictors`. A review also found that the second queue's change had moved the delay of `distantBackend` to the peer queue alone.
 The four tests of timeouts and backlog that use it now run with the delay in each queue.
