@@ -169,6 +169,10 @@ func (c *Client) callBytes(ctx context.Context, timeout time.Duration, peer chai
 	defer cancel()
 	reply, err := c.network.Call(ctx, peer, method, data)
 	c.receivedBytes.Add(uint64(len(reply)))
+	// In the protocol of release 4, only the text marks a reply as busy.
+	if remote, isRemote := errors.AsType[*p2p.RemoteError](err); isRemote && !remote.IsBusy && (remote.Message == errTooManyDownloads.Message || remote.Message == errBusy.Message) {
+		return nil, &p2p.RemoteError{Message: remote.Message, IsBusy: true}
+	}
 	return reply, err
 }
 

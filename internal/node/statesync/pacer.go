@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,8 @@ const (
 	maxPacedRequests = 12
 )
 
-var errTooManyDownloads = fmt.Errorf("%w: other peers are downloading from it", p2p.ErrBusy)
+// errTooManyDownloads must keep its text, by which release 4 recognizes it.
+var errTooManyDownloads = &p2p.RemoteError{Message: "other peers are downloading from this node", IsBusy: true}
 
 // pacer builds one bulk reply at a time, with a pause after each. Consensus thus waits behind one reply
 // at most, however many peers catch up at once.

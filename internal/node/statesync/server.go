@@ -151,7 +151,8 @@ type leaseTable struct {
 	expiries map[chain.ValidatorID]time.Time
 }
 
-var errBusy = fmt.Errorf("%w: other peers are downloading the genesis from it", p2p.ErrBusy)
+// errBusy must keep its text, by which release 4 recognizes it.
+var errBusy = &p2p.RemoteError{Message: "other peers are downloading the genesis from this node", IsBusy: true}
 
 func (t *leaseTable) renewLease(peer chain.ValidatorID, now time.Time) error {
 	t.mutex.Lock()
