@@ -28,7 +28,7 @@ func (e *Executor) SetDefaultRetention(ctx context.Context, retentionBytes int64
 // SetDefaultVerification sets the mode of the nodes that any directory adds from now on.
 func (e *Executor) SetDefaultVerification(ctx context.Context, mode chain.Verification) error {
 	return e.changeSettings(ctx, func(settings *spec.Settings) {
-		settings.Verify, settings.VerifySetAtUnixMs = mode, max(time.Now().UnixMilli(), settings.VerifySetAtUnixMs+1)
+		settings.SetVerification(mode, time.Now().UnixMilli())
 	})
 }
 

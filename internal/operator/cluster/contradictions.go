@@ -49,7 +49,7 @@ func checkAgreement(ctx context.Context, network *apply.Executor, current *spec.
 	if err := json.Unmarshal(genesis.Bytes(), &stored); err != nil {
 		return err
 	}
-	if err := options.checkSignatureBudget(existing.Verify); err != nil {
+	if err := options.checkSignatureBudget(existing.GetVerification()); err != nil {
 		return err
 	}
 	options.Parameters.Verify = "" // See switchVerification.

@@ -120,9 +120,12 @@ func createNetwork(ctx context.Context, network *apply.Executor, options UpOptio
 		return plan.NewOptionError("the network would replace %s, which snownet did not write: move that away, or pass another --dir", strings.Join(paths, " and "))
 	}
 	current := &spec.State{Version: spec.StateVersion, Settings: spec.Settings{
-		HistoryStores: options.HistoryStores, Verify: options.Parameters.Verify,
+		HistoryStores:  options.HistoryStores,
 		RetentionBytes: options.RetentionBytes, ReceiveIntervalMs: convertToMs(options.ReceiveInterval), FirstRelease: cmp.Or(options.Release, host.DefaultRelease),
 	}}
+	if options.Parameters.Verify != "" {
+		current.Settings.SetVerification(options.Parameters.Verify, 0)
+	}
 	if current.Settings.ClientAccounts = options.ClientAccounts; len(options.HistoryStores.URLs) > 0 {
 		current.Settings.HistoryStoresSetAtUnixMs = apply.NewStoresSetAtUnixMs
 	}

@@ -124,7 +124,7 @@ func createOnHosts(ctx context.Context, network *apply.Executor, current *spec.S
 			return host.NodeSpec{Name: entry.Name, Site: entry.Site, Release: entry.FirstRelease, Archive: entry.Archive, GenesisID: entry.GenesisID}
 		})
 		return target.CreateNodes(ctx, host.CreateRequest{
-			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores, Verify: current.Settings.Verify,
+			Nodes: specs, Settings: encodedSettings, HistoryStores: current.Settings.HistoryStores, Verify: current.Settings.GetVerification(),
 			RetentionBytes: current.Settings.RetentionBytes, ReceiveIntervalMs: current.Settings.ReceiveIntervalMs,
 			EmulatedRoundTripMs: current.Settings.BuildRoundTripTable(), SnapshotHash: inputs.snapshotHash, Cuts: inputs.cuts,
 			CommandStart: watch.GetCommandStart(address),

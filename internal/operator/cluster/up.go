@@ -156,16 +156,16 @@ func startExistingNetwork(ctx context.Context, network *apply.Executor, options 
 func switchVerification(ctx context.Context, network *apply.Executor, mode chain.Verification, statuses []inventory.NodeStatus) error {
 	current, stateErr := network.ReadState()
 	genesis, err := network.GetGenesis()
-	if err := errors.Join(stateErr, err); err != nil || mode == "" || current.Settings.Verify == "" && mode != chain.VerifyBudgeted && genesis.Parameters.Verify == mode {
+	if err := errors.Join(stateErr, err); err != nil || mode == "" || current.Settings.GetVerification() == "" && mode != chain.VerifyBudgeted && genesis.Parameters.Verify == mode {
 		return err
 	}
 	if err := mode.Validate(); err != nil {
 		return plan.OptionError{Cause: err}
 	}
 	managed := collections.Filter(statuses, func(status inventory.NodeStatus) bool { return status.IsPresent() && !status.Unmanaged })
-	if current.Settings.Verify != mode {
+	if current.Settings.GetVerification() != mode {
 		for _, status := range managed {
-			previous := current.Settings.Verify.Resolve(genesis.Parameters.Verify)
+			previous := current.Settings.GetVerification().Resolve(genesis.Parameters.Verify)
 			if status.Detail != nil { // A node of release 4 may have the mode of the genesis.
 				previous = cmp.Or(chain.Verification(status.Detail.Verify), previous)
 			}

@@ -76,6 +76,23 @@ func (s *Settings) MergeChanges(other Settings) {
 	}
 }
 
+// GetVerification returns the mode that an operator has named, or "".
+func (s Settings) GetVerification() chain.Verification {
+	if s.Verify == "" && s.VerifySetAtUnixMs != 0 {
+		return chain.VerifyShared
+	}
+	return s.Verify
+}
+
+// SetVerification stores mode, which must not be empty. It omits chain.VerifyShared, which release 4 would copy to
+// a new node that then cannot start. A nowUnixMs of 0 orders the change before any that has a time.
+func (s *Settings) SetVerification(mode chain.Verification, nowUnixMs int64) {
+	if mode == chain.VerifyShared {
+		mode = ""
+	}
+	s.Verify, s.VerifySetAtUnixMs = mode, max(nowUnixMs, s.VerifySetAtUnixMs+1)
+}
+
 // ListSitePairs returns the pairs of site indexes, nearest first: 0-1, 1-2, 0-2 for three sites.
 func ListSitePairs(siteCount int) [][2]int {
 	var pairs [][2]int
@@ -118,7 +135,7 @@ type Settings struct {
 	NextNodeIndex     int                 `json:"next_node_index"`
 	// FirstReleaseSHA256 is that of FirstRelease at the network's creation. It is zero if release 4 has created it.
 	FirstReleaseSHA256 chain.Hash `json:"first_release_sha256,omitzero"`
-	// Verify is empty until an operator names a mode. VerifySetAtUnixMs orders its changes.
+	// Verify is the stored form of GetVerification. VerifySetAtUnixMs orders its changes, and is 0 until an operator names a mode.
 	Verify            chain.Verification `json:"verify,omitempty"`
 	VerifySetAtUnixMs int64              `json:"verify_set_at_unix_ms,omitempty"`
 	// RemovedStores are no longer among HistoryStores, and archive nodes may write to them until the restart that removes them has finished.

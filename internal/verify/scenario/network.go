@@ -136,7 +136,7 @@ func describeSavedState(settings spec.Settings, nodes []inventory.NodeStatus) st
 		}
 	}
 	return fmt.Sprintf("at height %d (%.16s) with verify %q, a retention of %d bytes and %d history stores",
-		headHeight, headID, settings.Verify, settings.RetentionBytes, len(settings.HistoryStores.URLs))
+		headHeight, headID, settings.GetVerification(), settings.RetentionBytes, len(settings.HistoryStores.URLs))
 }
 
 // copySavedFiles copies nothing if that would change a file in targetDirectory.
