@@ -29,12 +29,15 @@ type Block struct {
 // HasReceiverKey reports whether a transfer names the opening key of its receiver.
 func (b *Block) HasReceiverKey() bool {
 	for index := range b.Transfers {
-		if transfer := &b.Transfers[index]; !transfer.PublicKey.IsZero() && !transfer.IsAccountChange() {
+		if b.Transfers[index].HasReceiverKey() {
 			return true
 		}
 	}
 	return false
 }
+
+// HasReceiverKey reports whether p is a transfer that names the opening key of its receiver.
+func (p Payment) HasReceiverKey() bool { return !p.PublicKey.IsZero() && !p.IsAccountChange() }
 
 // NewBlock encodes a block and computes its ID. It keeps changes, transfers and parts.
 func NewBlock(header Header, changes []RosterChange, transfers []Transfer, parts ...Part) *Block {

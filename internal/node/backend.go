@@ -50,6 +50,9 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 	if err == nil && d.session.pruner.IsOutOfSpace() {
 		err = fmt.Errorf("%w: %s", api.ErrUnavailable, d.session.describeExcessHistory())
 	}
+	if err == nil {
+		err = n.flagReceiverKeys(submissions)
+	}
 	if err != nil {
 		return slices.Repeat([]error{err}, len(submissions))
 	}
@@ -70,6 +73,19 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 		}
 	}
 	return results
+}
+
+// flagReceiverKeys ends the way back to release 4 before a transfer that it cannot decode is pending, and so can enter a block at any time.
+func (n *Node) flagReceiverKeys(submissions []api.Submission) error {
+	for index := range submissions {
+		if submission := &submissions[index]; !submission.IsSettled && submission.Transfer.HasReceiverKey() {
+			if err := n.storage.Log.FlagReceiverKeys(); err != nil {
+				return fmt.Errorf("%w: it cannot record a transfer with a receiver's key: %w", api.ErrUnavailable, err)
+			}
+			break
+		}
+	}
+	return nil
 }
 
 // CheckThrottle implements api.Backend.

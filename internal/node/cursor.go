@@ -14,11 +14,16 @@ import (
 // peerReleaseCacheTime keeps each page of a statement from copying the address book.
 const peerReleaseCacheTime = time.Second
 
-// peerReleaseCache holds the last result of HasRelease4Peer.
+// peerReleases is what the address book proves. If both fields are false, some member has no record, or a long silent one ran release 4.
+type peerReleases struct{ hasRelease4Peer, isRosterUpgraded bool }
+
+// peerReleaseCache holds the last result of getPeerReleases.
 type peerReleaseCache struct {
-	mutex           sync.Mutex
-	checkedAt       time.Time
-	hasRelease4Peer bool
+	mutex     sync.Mutex
+	checkedAt time.Time
+	// hasRoster says that the node knew the roster at checkedAt.
+	hasRoster bool
+	peerReleases
 }
 
 // ListEpochStarts implements api.CursorBackend.
@@ -31,19 +36,41 @@ func (n *Node) ListEpochStarts() ([]ancestry.EpochStart, error) {
 }
 
 // HasRelease4Peer implements api.CursorBackend.
-func (n *Node) HasRelease4Peer() bool {
+func (n *Node) HasRelease4Peer() bool { return n.getPeerReleases().hasRelease4Peer }
+
+// MayHaveRelease4Peer implements api.CursorBackend.
+func (n *Node) MayHaveRelease4Peer() bool {
+	releases := n.getPeerReleases()
+	return releases.hasRelease4Peer || !releases.isRosterUpgraded
+}
+
+func (n *Node) getPeerReleases() peerReleases {
 	cache := &n.peerReleases
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if s := n.currentSession.Load(); s != nil && time.Since(cache.checkedAt) >= peerReleaseCacheTime {
-		var staying []chain.Validator
-		if members := n.getCurrentRoster(); members != nil {
-			staying = members.ListMembers(math.MaxUint64 - 1)
-		}
-		cache.checkedAt, cache.hasRelease4Peer = time.Now(), slices.ContainsFunc(s.network.ListPeers(), func(peer p2p.Peer) bool {
-			return peer.IsOfRelease4() && (time.Since(peer.LastHeard) < liveEndpointAge ||
-				slices.ContainsFunc(staying, func(member chain.Validator) bool { return member.ID == peer.ID }))
-		})
+	s, members := n.currentSession.Load(), n.getCurrentRoster()
+	if s == nil || time.Since(cache.checkedAt) < peerReleaseCacheTime && cache.hasRoster == (members != nil) {
+		return cache.peerReleases
 	}
-	return cache.hasRelease4Peer
+	var staying []chain.Validator
+	if members != nil {
+		staying = members.ListMembers(math.MaxUint64 - 1)
+	}
+	cache.checkedAt, cache.hasRoster = time.Now(), members != nil
+	cache.isRosterUpgraded = members != nil && areMembersUpgraded(staying, append(s.network.ListKnownPeers(), s.network.GetSelf()))
+	cache.hasRelease4Peer = slices.ContainsFunc(s.network.ListPeers(), func(peer p2p.Peer) bool {
+		return peer.IsOfRelease4() && (time.Since(peer.LastHeard) < liveEndpointAge ||
+			slices.ContainsFunc(staying, func(member chain.Validator) bool { return member.ID == peer.ID }))
+	})
+	return cache.peerReleases
+}
+
+// areMembersUpgraded reports whether peers show a later release than 4 for each of members. It compares names,
+// since the record of a node's new key replaces that of its old one before the roster does.
+func areMembersUpgraded(members []chain.Validator, peers []p2p.Peer) bool {
+	isUpgraded := make(map[string]bool, len(peers))
+	for _, peer := range peers {
+		isUpgraded[peer.Name] = !peer.IsOfRelease4()
+	}
+	return !slices.ContainsFunc(members, func(member chain.Validator) bool { return !isUpgraded[member.Name] })
 }

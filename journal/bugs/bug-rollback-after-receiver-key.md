@@ -10,6 +10,6 @@ Found by a model that tested [the receiver key](../receiver-key.md).
 
 **Cost.** One pass over each logged block until the first such transfer, and one file write for each process.
 
-**What is left.** The file is missing where the block arrived only as history, as after a restore: `rollback-after-restore-of-receiver-keys`. An agent of release 4 does not report it.
+**What is left.** [Pending transfers and history](bug-rollback-misses-receiver-keys.md) needed the file too. An agent of release 4 does not report it.
 
 **Test.** `TestRelease4IsRefusedAfterATransferWithAReceiverKey`.

@@ -420,6 +420,8 @@ func (*fakeNode) ListEpochStarts() ([]ancestry.EpochStart, error) { return nil, 
 
 func (*fakeNode) HasRelease4Peer() bool { return false }
 
+func (*fakeNode) MayHaveRelease4Peer() bool { return false }
+
 func (*fakeNetwork) GetEnvironment() process.Environment {
 	return process.Environment{}.ApplyDefaults()
 }

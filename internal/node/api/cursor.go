@@ -18,8 +18,10 @@ type CursorBackend interface {
 	// ListEpochStarts returns those of the accepted chain, oldest first, or ErrUnavailable.
 	ListEpochStarts() ([]ancestry.EpochStart, error)
 	// HasRelease4Peer reports whether a live peer or a member of the roster was last seen on release 4, which
-	// would refuse a cursor with a position, and a block with a receiver's key.
+	// would refuse a cursor with a position. It ignores peers that have been silent for long.
 	HasRelease4Peer() bool
+	// MayHaveRelease4Peer is also true unless every member of the roster was last seen on a later release, however long ago.
+	MayHaveRelease4Peer() bool
 }
 
 // cursor is a point between two transfers of one chain. A statement continues from it only on a chain that has the block of its

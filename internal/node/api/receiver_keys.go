@@ -10,7 +10,7 @@ import (
 
 // A recovery or a restore gives the indexes of dropped openings to other owners. So no node admits a transfer to an account that was
 // opened after one, unless it names the opening key. Execution checks a key but demands none, which keeps the blocks of release 4 valid.
-// That release cannot decode a transfer with a key. While a validator runs it, such an account cannot be paid.
+// That release cannot decode a transfer with a key. While a validator may run it, such an account cannot be paid.
 
 // needsOpeningKey reports whether a transfer must name the key of the account that the block at openingHeight opened.
 func (s *Server) needsOpeningKey(openingHeight uint64) (bool, error) {
@@ -45,17 +45,17 @@ func (d *memberDecoder) checkReceiverKey(payment chain.Payment) error {
 		if isNeeded, err := d.server.needsOpeningKey(height); err != nil || !isNeeded {
 			return err
 		}
-		if d.server.backend.HasRelease4Peer() { // That one may admit the transfer, so no refusal is final.
+		if d.server.backend.MayHaveRelease4Peer() { // That one may admit the transfer, so no refusal is final.
 			return newError(http.StatusServiceUnavailable, client.CodeUnavailable,
-				"account %d was opened after a recovery or a restore, and cannot be paid safely while a validator runs release 4; retry with public_key after the upgrade", payment.To)
+				"account %d was opened after a recovery or a restore, and cannot be paid safely while a validator runs release 4, or its release is unknown; retry with public_key after the upgrade", payment.To)
 		}
 		cause = "was opened after a recovery or a restore, so a transfer to it needs public_key: the key with which the intended receiver's account was opened"
 	case openingKey.IsZero():
 		cause = "is in the genesis, so a transfer to it has no public_key"
 	case payment.PublicKey != openingKey:
-	case d.server.backend.HasRelease4Peer():
+	case d.server.backend.MayHaveRelease4Peer():
 		return newError(http.StatusServiceUnavailable, client.CodeUnavailable,
-			"a validator still runs release 4, which cannot execute a transfer with public_key; retry after the upgrade")
+			"a validator still runs release 4, which cannot execute a transfer with public_key, or this node does not know its release yet; retry after the upgrade")
 	default:
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/clock"
+	"rowena.example/snownet/internal/platform/collections"
 )
 
 // resolveInterval is the time between look-ups of the bootstrap hosts while the node is isolated.
@@ -32,6 +33,11 @@ func (n *Network) ListPeers() []Peer {
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return b.LastHeard.Compare(a.LastHeard) })
 	return peers
+}
+
+// ListKnownPeers returns the latest record of every other node in the address book, however old, without LastHeard.
+func (n *Network) ListKnownPeers() []Peer {
+	return collections.Map(n.listRecords(), func(listed agedRecord) Peer { return listed.Peer })
 }
 
 // SetArchive publishes whether the node keeps all history.

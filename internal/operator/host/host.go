@@ -91,7 +91,7 @@ type Description struct {
 	MemoryBytes uint64 `json:"memory_bytes,omitempty"`
 	// UnmigratedNodes need MigrateTask.
 	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
-	// IncompatibleReleases cannot read a transfer with a receiver's key, which a node of the host has stored.
+	// IncompatibleReleases cannot read a transfer with a receiver's key, which a node of the host has admitted or stored.
 	IncompatibleReleases []string `json:"incompatible_releases,omitempty"`
 	// KeepsRegistry is false for an agent of release 4.
 	KeepsRegistry bool `json:"keeps_registry,omitempty"`

@@ -21,8 +21,9 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/statefile"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 	"rowena.example/snownet/internal/storage/store"
-	"rowena.example/snownet/internal/storage/wal"
 )
 
 // DefaultRelease names the copy of the binary that created a network or started an agent.
@@ -290,7 +291,7 @@ func (l *Local) listIncompatibleReleases(releases []Release) (incompatible []str
 		names, _ := l.resolveNames(nil)
 		return slices.ContainsFunc(names, func(name string) bool {
 			current, err := l.readRecord(name)
-			return err == nil && statefile.Exists(wal.GetReceiverKeysPath(current.DataDirectory))
+			return err == nil && storage.HasReceiverKeyFlag(vfs.OS{}, current.DataDirectory)
 		})
 	})
 	for _, release := range releases {

@@ -93,11 +93,11 @@ func (h ReleaseHistory) IsRollback(source, target ReleaseID) bool {
 	return index >= 0 && !slices.Contains(h[:index], source)
 }
 
-// CheckReadsChain fails if some host has stored a block that the named release would quarantine.
+// CheckReadsChain fails if some host has admitted or stored a transfer whose block the named release would quarantine.
 func CheckReadsChain(descriptions map[string]host.Description, name string) error {
 	for _, description := range descriptions {
 		if slices.Contains(description.IncompatibleReleases, name) {
-			return fmt.Errorf("release %q cannot read this chain, which has a transfer with a receiver's key: choose a later release than 4, or restore a backup that precedes that transfer", name)
+			return fmt.Errorf("release %q cannot read this chain, which has admitted a transfer with a receiver's key: choose a later release than 4, or restore a backup that precedes that transfer", name)
 		}
 	}
 	return nil

@@ -39,7 +39,8 @@ func (h *History) extendWritable(blocks []chain.ExecutedBlock) (count int) {
 	for index, block := range blocks {
 		offset := length + int64(len(batch))
 		if len(batch) >= maxBatchBytes || !target.hasRoom(block.Block, blockCount+index, offset) || block.Height != target.getHeight(blockCount+index) ||
-			block.Parent != parentID || !block.HasResult() || validateOutcomes(block) != nil || interval.Contains(storedRanges, block.Height) {
+			block.Parent != parentID || !block.HasResult() || validateOutcomes(block) != nil || interval.Contains(storedRanges, block.Height) ||
+			h.flagReceiverKeys(block) != nil {
 			break
 		}
 		h.buffer = target.finishBlockFrame(appendExecuted(frame.Begin(h.buffer), block), offset)

@@ -58,6 +58,8 @@ type History struct {
 	// quarantinedFiles is what BackfillFromQuarantine keeps between its calls, by path.
 	quarantinedFiles map[string]*quarantinedFile
 
+	receiverKeyFlag storage.ReceiverKeyFlag
+
 	appendedBytes atomic.Int64
 	// version1Height is the greatest height at which a version-1 block has been stored, and confirmed
 	// holds the ranges of ConfirmOutcomes.
@@ -475,6 +477,10 @@ func (h *History) writeBlock(block chain.ExecutedBlock, order direction) (err er
 			return err
 		}
 	}
+	if err := h.flagReceiverKeys(block); err != nil {
+		h.RequestMaintenance() // Pruning may free space.
+		return err
+	}
 	unsynced := h.unsynced.Load()
 	if order == descending {
 		h.unsynced.Store(new(interval.Merge(*unsynced, []interval.Range{{First: block.Height, Last: block.Height}})))
@@ -491,6 +497,11 @@ func (h *History) writeBlock(block chain.ExecutedBlock, order direction) (err er
 	}
 	h.countStoredBlock(block, order, len(h.buffer))
 	return nil
+}
+
+// flagReceiverKeys must precede the write of block, which may have passed through no log.
+func (h *History) flagReceiverKeys(block chain.ExecutedBlock) error {
+	return h.receiverKeyFlag.WriteIfNeeded(h.files, h.directory, block.HasReceiverKey)
 }
 
 // countStoredBlock updates the counters for block, which was written as a frame of frameSize bytes.

@@ -158,8 +158,9 @@ func (h *History) quarantineStub(stub *segment) error {
 // objectBlock is a block within a part of an object.
 type objectBlock struct {
 	chain.Header
-	id      chain.Hash
-	payload []byte
+	id             chain.Hash
+	payload        []byte
+	hasReceiverKey bool
 }
 
 // splitObject returns the blocks in data, in ascending order. It checks that they are the block topID and its
@@ -176,7 +177,7 @@ func splitObject(data []byte, topID chain.Hash) (blocks []objectBlock, err error
 		} else if !block.HasResult() {
 			return nil, fmt.Errorf("the header of block %d does not commit to its outcomes", block.Height)
 		}
-		blocks = append(blocks, objectBlock{block.Header, block.ID, data[:len(data)-len(rest)]})
+		blocks = append(blocks, objectBlock{block.Header, block.ID, data[:len(data)-len(rest)], block.HasReceiverKey()})
 		data, expectedID = rest, block.Parent
 	}
 	if slices.Reverse(blocks); len(blocks) == 0 {

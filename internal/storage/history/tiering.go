@@ -438,6 +438,11 @@ func (r *tieringRound) verifyObject(object BlockObject, maxHeight uint64, copyCo
 
 // addObjectStub lists a stub for heights of object, whose proven contents are blocks.
 func (r *tieringRound) addObjectStub(object BlockObject, blocks []objectBlock, heights interval.Range) error {
+	if err := r.receiverKeyFlag.WriteIfNeeded(r.files, r.directory, func() bool {
+		return slices.ContainsFunc(blocks, func(block objectBlock) bool { return block.hasReceiverKey })
+	}); err != nil {
+		return err
+	}
 	headers, bounds := make([]chain.Header, len(blocks)), make([]uint32, len(blocks)+1)
 	for index, block := range slices.Backward(blocks) {
 		headers[index], bounds[index] = block.Header, bounds[index+1]+uint32(len(block.payload))

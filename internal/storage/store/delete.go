@@ -27,13 +27,13 @@ func DeleteState(files vfs.FileSystem, dataDirectory string) error {
 	return deleteSubdirectoryFiles(files, dataDirectory, storage.LogDirectoryName, storage.SnapshotDirectoryName)
 }
 
-// QuarantineHistory moves the history of a Store that is not open to its quarantine.
+// QuarantineHistory moves the history of a Store that is not open to its quarantine. The storage.ReceiverKeyFlag stays, since the blocks may return.
 func QuarantineHistory(files vfs.FileSystem, dataDirectory string) error {
 	directory := filepath.Join(dataDirectory, storage.HistoryDirectoryName)
 	target := quarantine.New(files, filepath.Join(dataDirectory, storage.QuarantineDirectoryName), nil)
 	entries, err := files.ListFiles(directory)
 	for _, entry := range entries {
-		if match := storedFileName.FindStringSubmatch(entry.Name); match != nil && match[1] == "" {
+		if match := storedFileName.FindStringSubmatch(entry.Name); match != nil && match[1] == "" && entry.Name != storage.ReceiverKeysFileName {
 			err = errors.Join(err, target.RenameFile(&storage.DamageError{Path: filepath.Join(directory, entry.Name)}))
 		}
 	}

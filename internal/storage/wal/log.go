@@ -57,6 +57,8 @@ type Log struct {
 	// syncedEndAtOpen is the end that the last SyncLogEnd of an earlier process stored, or zero.
 	syncedEndAtOpen frame.Position
 
+	receiverKeyFlag storage.ReceiverKeyFlag
+
 	// removalMutex keeps prune from removing a segment that Replay is about to read.
 	removalMutex sync.Mutex
 
@@ -66,8 +68,6 @@ type Log struct {
 	file       *logFile
 	sparePaths []string
 	buffer     []byte
-	// hasReceiverKeys says that flagReceiverKeys has written its file.
-	hasReceiverKeys bool
 	// mark is nil without Options.MarkDirectory.
 	mark *markFile
 	// nextEndSlot and isEndNameSynced belong to SyncLogEnd.
@@ -152,13 +152,20 @@ func (l *Log) CommitAccepted(blocks []*chain.Block, sequence uint64) error {
 	return nil
 }
 
+// FlagReceiverKeys writes the log's storage.ReceiverKeyFlag ahead of the block that needs it. It waits for no Commit of other blocks.
+func (l *Log) FlagReceiverKeys() error {
+	return l.receiverKeyFlag.WriteIfNeeded(l.files, l.directory, func() bool { return true })
+}
+
 func (l *Log) getActive() *logSegment { return &l.segments[len(l.segments)-1] }
 
 func (l *Log) writeBatch(records []chain.Record) error {
 	if err := l.checkSegmentContents(l.getActive()); err != nil {
 		return err
 	}
-	if err := l.flagReceiverKeys(records); err != nil {
+	if err := l.receiverKeyFlag.WriteIfNeeded(l.files, l.directory, func() bool {
+		return slices.ContainsFunc(records, func(record chain.Record) bool { return record.Block != nil && record.Block.HasReceiverKey() })
+	}); err != nil {
 		return err
 	}
 	if l.getActive().length >= l.segmentBytes {

@@ -13,8 +13,6 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/access"
-	"rowena.example/snownet/internal/platform/knownissue"
-	"rowena.example/snownet/internal/storage/wal"
 )
 
 // Release 4 has this build's peer protocol and formats, so these tests let it write its data itself.
@@ -194,16 +192,12 @@ func TestRelease4IsRefusedAfterATransferWithAReceiverKey(t *testing.T) {
 	n.runCommand("up --to-release next")
 	require.EqualValues(t, 7, n.getBalance(index))
 
-	// That refusal needs a file that a node writes only when it logs the block.
-	checkFlag := func(network *testNetwork) error {
-		_, err := os.Stat(wal.GetReceiverKeysPath(filepath.Join(network.directory, "nodes", network.listNodes()[0].Name, "data")))
-		return err
-	}
-	require.NoError(t, checkFlag(n.testNetwork))
+	// A restored network gets the block only as history.
 	restored, backupPath := newNetwork(t), filepath.Join(t.TempDir(), "backup")
 	n.runCommand("backup %s", backupPath)
 	restored.runCommand("restore %s --nodes 1", backupPath)
-	knownissue.ExpectFailure(t, "rollback-after-restore-of-receiver-keys", checkFlag(restored))
+	restored.runCommand("release add previous %s", n.programPath)
+	restored.startCommand("restart --all --to-release previous").expectExit(1, refusal)
 }
 
 func TestResumeKeepsTheTraceWithAddedReceiverKeys(t *testing.T) {
@@ -304,4 +298,6 @@ func TestNetworkOfRelease4KeepsVerifyAllAndRollsBackFromShared(t *testing.T) {
 	n.runCommand("down")
 	n.runCommand("up --to-release default")
 	expectMode("all")
+	n.runRelease4("add")
+	n.waitForStatus("n3", "a vote", func(status client.Status) bool { return status.Voting })
 }

@@ -294,7 +294,10 @@ func (n *Node) ListEpochStarts() (starts []ancestry.EpochStart, err error) {
 // HasRelease4Peer implements api.CursorBackend.
 func (n *Node) HasRelease4Peer() bool { return n.hasRelease4Peer.Load() }
 
-// SetRelease4Peer sets the result of HasRelease4Peer.
+// MayHaveRelease4Peer implements api.CursorBackend.
+func (n *Node) MayHaveRelease4Peer() bool { return n.HasRelease4Peer() }
+
+// SetRelease4Peer sets the result of HasRelease4Peer and MayHaveRelease4Peer.
 func (n *Node) SetRelease4Peer(hasPeer bool) { n.hasRelease4Peer.Store(hasPeer) }
 
 // RefreshState implements api.Backend. The published State is always current.

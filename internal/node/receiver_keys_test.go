@@ -1,0 +1,75 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/p2p"
+	"rowena.example/snownet/internal/platform/transport/virtual"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/protocol/step"
+	"rowena.example/snownet/internal/storage"
+)
+
+// startWithOpenedAccount starts startedCount of five validators in virtual time, and returns a payment that names the key of an opened account.
+func startWithOpenedAccount(t *testing.T, startedCount int) (*testNetwork, chain.Payment) {
+	t.Cleanup(func() { time.Sleep(time.Second) }) // The ends of connections are still in flight.
+	network, links := createTestNetwork(t, 5, 1024), virtual.NewNetwork(20*time.Millisecond)
+	for index, node := range network.nodes {
+		node.useVirtualHost(links, index)
+	}
+	network.startNodes(network.nodes[:startedCount]...)
+	key := client.GetPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	for _, node := range network.nodes[:startedCount] {
+		node.expectResult(chain.Payment(client.NewOpening(1, key, 0, 0)), client.StatusAccepted, 0)
+	}
+	return network, chain.Payment{From: 2, To: testAccountCount, Amount: 1, PublicKey: key}
+}
+
+func TestReceiverKeyIsAdmittedOnlyIfEveryMemberWasSeenUpgraded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, payment := startWithOpenedAccount(t, 4)
+		first, last := network.nodes[0], network.nodes[4]
+		_, err := first.api.Submit(t.Context(), network.signPayment(payment), 0)
+		require.ErrorContains(t, err, "release 4")
+		require.False(t, first.node.HasRelease4Peer(), "cursors must keep their position")
+
+		network.startNodes(last)
+		first.expectResult(payment, client.StatusAccepted, 0)
+
+		// After this restart, only the peer files know the last member.
+		network.stopNodes(network.nodes...)
+		network.startNodes(network.nodes[:4]...)
+		require.False(t, first.node.MayHaveRelease4Peer())
+		payment.Nonce++
+		first.expectResult(payment, client.StatusAccepted, 0)
+	})
+}
+
+func TestMemberWithARecordOfRelease4IsNotUpgraded(t *testing.T) {
+	members := []chain.Validator{{ID: 1, Name: "n0"}}
+	for build, expected := range map[uint64]bool{1: false, 2: true} {
+		peers := []p2p.Peer{{Validator: chain.Validator{ID: 2, Name: "n0"}, Profile: step.Profile{Build: build}}}
+		require.Equal(t, expected, areMembersUpgraded(members, peers), "build %d", build)
+	}
+}
+
+func TestReceiverKeyIsFlaggedBeforeItIsPending(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, payment := startWithOpenedAccount(t, 5)
+		for _, node := range network.nodes { // No virtual time passes, so only a proposer can have logged the transfer.
+			require.False(t, storage.HasReceiverKeyFlag(vfs.OS{}, node.config.DataDirectory), node.config.Name)
+			require.NoError(t, node.node.Submit([]api.Submission{{Transfer: network.signer.Sign(payment)}})[0])
+			require.True(t, storage.HasReceiverKeyFlag(vfs.OS{}, node.config.DataDirectory), node.config.Name)
+		}
+	})
+}
