@@ -58,3 +58,20 @@ They can fail on a machine that suspends their processes, `OneVerdict…` after 
 The reservation of the port now waits for it.
 
 `TestChunksReachTheValidatorsOfOneMachineThroughItsGateway` panicked once at a load average above 100. A node that had not run for 3 s imported a block, and so had no trace of it. Such a block now counts as not relayed.
+
+A model that had written neither change found both as strict as before. The first changes no assertion. The second still requires one block with the exact counts, at every node.
+
+## A second search
+
+Each package ran in two to six copies on four cores, with `-shuffle` and stops of up to 0.4 s about once a second. The end-to-end tests ran 16 at a time.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| api `StreamIsNotReadWhileItsAnswersPileUp` | It raised the pool's capacity once 1,025 lines were counted, which precedes their submission. The last turn could then be pending instead of refused, so fewer than 1,024 answers waited. A delay of 30 ms there gave 1,279 to 1,787 submissions | The flooded account stays refused. The limit of 1,200 is the same, and 20 of 20 runs pass with that delay |
+| node `RestoredDisksFormNoQuorum…` | **[The product](bugs/bug-moved-node-skips-its-bootstrap-node.md)** | |
+| ledgerclient `CallerLearnsWhether…` | **[The product](bugs/bug-pauses-keep-a-dead-stream-open.md)** | |
+| End-to-end tests that restart an agent | By reading: its port was ephemeral, so another test could take it meanwhile | They use the range of the stored networks |
+| node, once: `ThreadSanitizer: CHECK failed` | Probably Go 1.26's: all timers of a `synctest` bubble share one race context, and a goroutine fires a due timer on its own thread. Eight goroutines that receive from `time.After(0)` crashed 3 of 3 runs, and none on one thread | The test with whole nodes in a bubble uses one thread. Smaller bubbles can still meet it |
+
+With three copies of the node package at `-race -parallel 32` on four cores, three tests passed their timeout of 60 s while the chain still grew: `HungSnapshotWrite…`, `NoCheckpointIsWritten…` and `ChunksReach…`.
+They pass at `-parallel 16` beside three other packages, and are unchanged.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/netip"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,8 +21,9 @@ func (n *testNode) useVirtualHost(links *virtual.Network, number int) netip.Addr
 	return host.GetIP()
 }
 
+// The race detector can crash if two threads fire timers of one bubble at once (golang/go#78156), so this test uses one thread.
 func TestNodesSurviveAPartitionARestartAndAJoinInVirtualTime(t *testing.T) {
-	t.Parallel()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) }) // The ends of connections are still in flight.
 		network, links := createTestNetwork(t, 5, 12), virtual.NewNetwork(20*time.Millisecond)
