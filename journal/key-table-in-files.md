@@ -15,7 +15,7 @@ may exceed its live size by half, and a growing slice exists twice. An opened ac
 | Read the records with `pread` | One check of a key may read 1,024 records. Chosen in the end, with a cache |
 | Map unnamed files in the data directory | Chosen first, and measured below. It [gave wrong answers and hung the process](bugs/bug-key-table-trusts-disk.md) on a faulty disk |
 
-The files are a cache, rebuilt from the snapshot at each start. Each of the four arrays keeps 4 MiB on the heap, so a network with
+The files are a cache, rebuilt from the snapshot at each start. Each of the six arrays keeps 4 MiB on the heap, so a network with
 under 49,000 changes never uses them. The nonce index uses linear hashing, because a rehash would stop a commit.
 
 The ledger's 16 bytes remain private. `up` and `add` count 40 for each possible opening, and `up` lowers the default of

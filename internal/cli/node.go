@@ -106,7 +106,7 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 	return <-results
 }
 
-// arrayCacheBytes applies to each of the key table's four arrays. journal/key-table-in-files.md has its effect on speed.
+// arrayCacheBytes applies to each of the key table's arrays. journal/key-table-in-files.md has its effect on speed.
 const arrayCacheBytes = 4 << 20
 
 // nodeExitTimeout is far above the 3 s that a graceful shutdown may take.

@@ -25,6 +25,9 @@ Only a background goroutine writes. On a hung or full disk the pages stay on the
 | An opening, averaged over 1,000,000 | 1.2, 1.2, 1.0 µs | 5.5, 4.4, 4.1 µs |
 | Loading those from a snapshot | 1.1, 1.1, 1.0 s | 5.0, 4.3, 4.8 s |
 
-A large table takes up to 16 MiB of heap. Transfers between accounts of the genesis read no page while no key has been replaced.
+A large table takes up to 24 MiB of heap. Transfers between accounts of the genesis read no page while no key has been replaced.
+
+**A new bug.** A second tester found that the search for a key then took a millisecond, since it read all of an account's up to 1,024 records. With 120 such accounts, 1,000 replacements a second delayed other transfers by 12 s.
+The records of an account with eight replacements are now in an index by key, so a search reads at most nine. `TestEveryKeyOfALongHistoryIsFoundWithoutItsOtherRecords` covers it.
 
 **Tests.** `TestArrayReturnsNothingFromADamagedFile` and `TestHungDiskBlocksNoUserOfAnArray`. They use the new interface, so the tester's scripts are what failed before the fix.

@@ -14,7 +14,7 @@ var nonceHashSeed = maphash.MakeSeed()
 
 func hashNonceKey(key chain.NonceKey) uint32 { return uint32(maphash.Comparable(nonceHashSeed, key)) }
 
-// nonceIndex finds records by their nonces. It uses linear hashing with one bucket for each record, so an insertion
+// nonceIndex finds records by the hashes of their nonces, or of their keys in a keyIndex. It uses linear hashing with one bucket for each record, so an insertion
 // splits one bucket and never rehashes the table.
 type nonceIndex struct {
 	slots memory.Array[nonceSlot]
@@ -35,9 +35,9 @@ func (n *nonceIndex) findBucket(hash uint32) int {
 	return int(hash) & (mask >> 1)
 }
 
-// appendKey indexes the next record.
-func (n *nonceIndex) appendKey(key chain.NonceKey) {
-	added := nonceSlot{first: noRecord, next: noRecord, hash: hashNonceKey(key)}
+// appendHash indexes the next record.
+func (n *nonceIndex) appendHash(hash uint32) {
+	added := nonceSlot{first: noRecord, next: noRecord, hash: hash}
 	if n.count > 0 { // The new bucket differs from the one that it splits in its highest bit.
 		splitBucket := n.count - 1<<(bits.Len(uint(n.count))-1)
 		split := n.slots.Get(splitBucket)
@@ -64,13 +64,12 @@ func (n *nonceIndex) moveToBucket(position int32) (formerNext int32) {
 	return formerNext
 }
 
-// findCandidates yields the positions of the records whose nonces have the hash of key.
-func (n *nonceIndex) findCandidates(key chain.NonceKey) iter.Seq[int] {
+// findCandidates yields the positions of the records that were appended with hash.
+func (n *nonceIndex) findCandidates(hash uint32) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		if n.count == 0 {
 			return
 		}
-		hash := hashNonceKey(key)
 		for position := n.slots.Get(n.findBucket(hash)).first; position != noRecord; {
 			entry := n.slots.Get(int(position))
 			if entry.hash == hash && !yield(int(position)) {

@@ -86,6 +86,7 @@ type Table struct {
 	// openings has the position of each opened account's first record, and replacements that of an account's last replacement plus 1.
 	openings, replacements memory.Array[int32]
 	byNonce                nonceIndex
+	byKey                  keyIndex
 }
 
 // New returns the table at genesis.
@@ -131,7 +132,8 @@ func (t *Table) appendRecords(records []record, after totals) {
 func (t *Table) storeRecord(added record) {
 	position := t.byNonce.count
 	t.records.Set(position, added)
-	if t.byNonce.appendKey(added.getNonceKey()); added.isOpening() {
+	t.indexKey(int32(position), added)
+	if t.byNonce.appendHash(hashNonceKey(added.getNonceKey())); added.isOpening() {
 		t.openings.Set(int(added.account)-t.genesis.AccountCount, int32(position))
 	} else {
 		t.replacements.Set(int(added.account), int32(position)+1)
@@ -200,7 +202,7 @@ func (t *Table) GetOpening(account uint32) (key chain.PublicKey, height uint64) 
 func (t *Table) FindNonceUse(key chain.NonceKey) (use chain.NonceUse, isFound bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for position := range t.byNonce.findCandidates(key) {
+	for position := range t.byNonce.findCandidates(hashNonceKey(key)) {
 		if stored := t.records.Get(position); stored.getNonceKey() == key {
 			return stored.getNonceUse(), true
 		}

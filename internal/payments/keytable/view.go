@@ -126,6 +126,7 @@ func (v *View) findOpening(account uint32) record {
 func (v *View) FindKey(account uint32, key chain.PublicKey, height uint64) (number int, authority Authority) {
 	for position := v.findLatest(account); position != noRecord; {
 		stored := v.getRecord(position)
+		isIndexed := stored.number >= minIndexedReplacements && int(position) < v.table.committed.totals.RecordCount
 		position = stored.previous
 		hasBegun := stored.height+v.table.genesis.Parameters.Depth <= height
 		if isMatch := !key.IsZero() && stored.key == key.Bytes(); isMatch && !hasBegun {
@@ -134,6 +135,9 @@ func (v *View) FindKey(account uint32, key chain.PublicKey, height uint64) (numb
 			return int(stored.number), authority
 		} else if hasBegun {
 			authority = Replaced
+		}
+		if hasBegun && isIndexed { // Every earlier key is replaced.
+			position = v.table.findIndexedKey(account, key)
 		}
 	}
 	if key.IsZero() && int(account) < v.table.genesis.AccountCount {

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"errors"
+	"math"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/keytable"
@@ -46,7 +47,7 @@ func (f *Forwarder) isAuthorized(node *consensus.Node, transfer *chain.Transfer,
 
 // getKeyNumber returns the keytable.Key.Number of the transfer's key as of the tip, or -1.
 func (f *Forwarder) getKeyNumber(transfer *chain.Transfer) int {
-	number, _ := f.chain.GetState().GetKeys(f.chain.GetTip().Result).FindKey(transfer.From, transfer.SenderKey, 0)
+	number, _ := f.chain.GetState().GetKeys(f.chain.GetTip().Result).FindKey(transfer.From, transfer.SenderKey, math.MaxUint64) // At a low height the search would read every key.
 	return number
 }
 
