@@ -217,7 +217,7 @@ func waitForRunningLeavers(ctx context.Context, network *apply.Executor, names [
 		shouldRetire := leavers.ShouldRetire(status, time.Now(), observeNetwork, func() bool {
 			return decided.arePendingDecided(ctx, observeNetwork(), status.Detail)
 		})
-		if leavers.IsBehind(status.Name) && status.Detail.PendingTransfers > 0 && !isReported[status.Name] {
+		if leavers.IsBehind(status.Name) && status.Detail != nil && status.Detail.PendingTransfers > 0 && !isReported[status.Name] {
 			isReported[status.Name] = true
 			network.ReportProgress("%s is outside the roster and has %d pending transfers. It stops once its link or disk has kept it behind for %s, and its clients must resend them",
 				status.Name, status.Detail.PendingTransfers, plan.LeaverPendingTimeout)

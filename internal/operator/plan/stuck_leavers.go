@@ -20,7 +20,9 @@ const (
 // leaverProgress is a draining node's height, when it reached it, since when a greater one is known,
 // and since when the node has also been outside the roster.
 type leaverProgress struct {
-	height                                uint64
+	height uint64
+	// silentHeight stands in for the height of a node that does not answer. It is the head's when that was first checked.
+	silentHeight                          uint64
 	advancedAt, behindSince, outsideSince time.Time
 }
 
@@ -30,9 +32,11 @@ type LeaverTracker map[string]leaverProgress
 // ShouldRetire records status, and reports whether the node has left the roster and does not follow the chain.
 // One that is at the head of a stalled chain must keep running, because the chain may need it as its spare.
 // arePendingDecided reports whether the network has decided all of its pending transfers, which then need no timeout.
+// A process that does not answer may be at the head, and may have pending transfers.
 func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, observeNetwork func() inventory.Inventory, arePendingDecided func() bool) bool {
 	progress, isKnown := l[status.Name]
-	if !isKnown || status.Detail == nil || status.AcceptedHeight != progress.height {
+	isSilent := status.Detail == nil
+	if !isKnown || isSilent && IsUncontrolled(status) || !isSilent && status.AcceptedHeight != progress.height {
 		l[status.Name] = leaverProgress{height: status.AcceptedHeight, advancedAt: now}
 		return false
 	}
@@ -40,7 +44,12 @@ func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, 
 		return false
 	}
 	observed := observeNetwork()
-	if headHeight, _ := observed.GetHead(); headHeight <= progress.height {
+	headHeight, _ := observed.GetHead()
+	if isSilent {
+		progress.silentHeight = cmp.Or(progress.silentHeight, headHeight)
+		l[status.Name] = progress
+	}
+	if headHeight <= progress.height || isSilent && headHeight <= progress.silentHeight {
 		return false
 	}
 	isOutside := observed.IsMember != nil && !observed.IsMember[status.Name]
@@ -50,7 +59,7 @@ func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, 
 	}
 	l[status.Name] = progress
 	return isOutside && now.Sub(progress.outsideSince) >= leaverCatchUpTimeout &&
-		(status.Detail.PendingTransfers == 0 || now.Sub(progress.behindSince) >= LeaverPendingTimeout || arePendingDecided())
+		(now.Sub(progress.behindSince) >= LeaverPendingTimeout || !isSilent && (status.Detail.PendingTransfers == 0 || arePendingDecided()))
 }
 
 // IsBehind reports whether ShouldRetire has found that the named node has left the roster and does not follow the chain.

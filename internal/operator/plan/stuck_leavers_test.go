@@ -84,3 +84,34 @@ func TestWaitForEvictionCountsTowardsThePendingTimeout(t *testing.T) {
 		require.Equal(t, elapsed > evictedAt, tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }, func() bool { return false }), "after %s", elapsed)
 	}
 }
+
+func TestSilentLeaverIsRetiredOnlyAfterItsEvictionFromAnAdvancingChain(t *testing.T) {
+	t.Parallel()
+	const retiredAt = stuckLeaverTimeout + time.Second + LeaverPendingTimeout
+	for name, testCase := range map[string]struct {
+		isMember, isStalled, isHostUnreachable, isIntermittent, expected bool
+	}{
+		"evicted":                {expected: true},
+		"answers intermittently": {isIntermittent: true, expected: true},
+		"in the roster":          {isMember: true},
+		"stalled chain":          {isStalled: true},
+		"unreachable host":       {isHostUnreachable: true},
+	} {
+		tracker, startedAt := LeaverTracker{}, time.Now()
+		for elapsed := time.Duration(0); elapsed <= retiredAt; elapsed += time.Second {
+			var leaver, peer inventory.NodeStatus
+			leaver.Name, leaver.HostUnreachable = "n4", testCase.isHostUnreachable
+			if testCase.isIntermittent && elapsed%(3*time.Second) == 0 {
+				leaver.SetDetail(&client.Status{AcceptedHeight: 22, PendingTransfers: 1})
+			}
+			peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{}
+			if !testCase.isStalled {
+				peer.AcceptedHeight += uint64(elapsed / time.Second)
+			}
+			observed := inventory.Inventory{IsMember: map[string]bool{"n0": true, "n4": testCase.isMember}}
+			observed.Nodes = []inventory.NodeStatus{peer, leaver}
+			isRetired := tracker.ShouldRetire(leaver, startedAt.Add(elapsed), func() inventory.Inventory { return observed }, func() bool { return leaver.Detail.PendingTransfers == 0 })
+			require.Equal(t, testCase.expected && elapsed == retiredAt, isRetired, "%s after %s", name, elapsed)
+		}
+	}
+}
