@@ -109,7 +109,7 @@ func describeStreamBlocks(schemas huma.Registry) *huma.Operation {
 	operation := describeGet("/v1/blocks", "streamBlocks", "Stream accepted blocks in order, waiting for those that are not accepted yet.")
 	operation.Parameters = []*huma.Param{
 		describeQuery("from", huma.TypeInteger, "First height. The default is 1."),
-		describeQuery("to", huma.TypeInteger, "Last height. Without it, the stream has no end."),
+		describeQuery("to", huma.TypeInteger, "Last height. Without it, or with 0, the stream has no end."),
 		describeQuery("headers_only", huma.TypeBoolean, "Omit transfers and roster changes."),
 		describeQuery("min_height", huma.TypeInteger, "Wait up to 2 s for this accepted height, then answer 503."),
 		describePosition(),
