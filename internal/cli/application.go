@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,7 +50,9 @@ type application struct {
 	origin    events.Origin
 
 	parsed        bool // the flags and arguments were accepted
-	printedResult bool
+	printedResult atomic.Bool
+	// parsedTimeouts, unless nil, gets --timeout once it has been parsed, if it is set.
+	parsedTimeouts chan time.Duration
 	// commandName is that of the running command, such as "host list".
 	commandName string
 	// needsUpgradedNetwork makes newNetwork refuse the network of an earlier release.
@@ -84,7 +87,7 @@ func (a *application) applyTimeout(command *cobra.Command, defaultTimeout time.D
 	if timeout == 0 {
 		return context.WithCancel(command.Context())
 	}
-	return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout %s expired", timeout))
+	return context.WithTimeoutCause(command.Context(), timeout, newTimeoutError(timeout))
 }
 
 // newNetwork returns a handle on --dir, which need not hold a network yet. Its progress is reported
@@ -148,7 +151,7 @@ func (a *application) reportProgress(format string, arguments ...any) {
 
 // printResult prints document if --json is set, and otherwise text.
 func (a *application) printResult(document any, text string) error {
-	a.printedResult = true
+	a.printedResult.Store(true)
 	if !a.json {
 		_, err := io.WriteString(a.stdout, text)
 		return err
@@ -179,7 +182,7 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	if status == exitUsage {
 		a.reportProgress("Run '%s --help' for usage.", command.CommandPath())
 	}
-	if a.json && !a.printedResult {
+	if a.json && !a.printedResult.Load() {
 		_ = a.printResult(document, "")
 	}
 	return status

@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/verify/conformance"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -95,6 +96,7 @@ func runConformanceChecks(ctx context.Context, app *application, network *apply.
 		return newUncheckedError("%w", err)
 	}
 	report := suite.CheckNodes(ctx, nodes)
+	defer cleanup.Begin(ctx)()
 	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkCleanupTimeout)
 	defer cancel()
 	if err := suite.Close(cleanupCtx); err != nil {

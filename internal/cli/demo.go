@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/cluster"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/verify/audit"
 )
 
@@ -69,6 +70,7 @@ directory, unless --keep or --dir is given.`,
 		defer cancel()
 		resultsPath := filepath.Join(network.GetDirectory(), "demo-results.csv")
 		if !*keep {
+			defer cleanup.Begin(ctx)()
 			defer func() { err = errors.Join(err, deleteDemo(context.WithoutCancel(ctx), network, resultsPath)) }()
 		}
 		result, err := runDemo(ctx, network, *duration, resultsPath)

@@ -66,7 +66,7 @@ func exportKeys(app *application, command *cobra.Command, arguments []string) er
 	if len(arguments) == 0 {
 		selected = held.All()
 	}
-	app.printedResult = true
+	app.printedResult.Store(true)
 	return writeKeys(app.stdout, seed, selected)
 }
 

@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node"
 	"rowena.example/snownet/internal/node/nodeconfig"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/storage/store"
 )
@@ -102,6 +103,7 @@ func runNode(app *application, command *cobra.Command, config nodeconfig.Config,
 	})
 	ctx, cancel := app.applyTimeout(command, 0)
 	defer cancel()
+	defer cleanup.Begin(ctx)() // runWithExitTimeout names the likely cause.
 	go func() { results <- runWithExitTimeout(ctx, validator.Run) }()
 	return <-results
 }

@@ -84,13 +84,17 @@ var commandGroups = []struct {
 }
 
 // Execute runs the command that arguments name, and returns its exit status. Canceling ctx
-// interrupts the command.
+// interrupts the command. The command may still run when Execute returns, so the process must then exit.
 func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	return ExecuteInEnvironment(ctx, process.Environment{}, arguments, stdin, stdout, stderr)
+	return executeCommand(ctx, process.Environment{}, true, arguments, stdin, stdout, stderr)
 }
 
-// ExecuteInEnvironment is Execute on another machine than the operating system's.
+// ExecuteInEnvironment is Execute on another machine than the operating system's. It waits for the command's end.
 func ExecuteInEnvironment(ctx context.Context, environment process.Environment, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	return executeCommand(ctx, environment, false, arguments, stdin, stdout, stderr)
+}
+
+func executeCommand(ctx context.Context, environment process.Environment, isAbandonable bool, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &application{environment: environment.ApplyDefaults(), stdin: stdin, stdout: stdout, stderr: stderr, arguments: arguments}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
@@ -105,14 +109,20 @@ func ExecuteInEnvironment(ctx context.Context, environment process.Environment, 
 	if requested.Name() != "node" { // A validator sets a limit of its own.
 		memory.LimitGarbage()
 	}
-	command, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return 0
+	run := func(ctx context.Context) int {
+		command, err := root.ExecuteContextC(ctx)
+		if err == nil {
+			return 0
+		}
+		if !app.parsed && slices.Contains(arguments, "--json") {
+			app.json = true // Parsing stops at the first bad flag, which may precede --json.
+		}
+		return app.reportError(command, err)
 	}
-	if !app.parsed && slices.Contains(arguments, "--json") {
-		app.json = true // Parsing stops at the first bad flag, which may precede --json.
+	if isAbandonable {
+		return app.runAbandonable(ctx, requested, run)
 	}
-	return app.reportError(command, err)
+	return run(ctx)
 }
 
 func newRootCommand(app *application) *cobra.Command {
@@ -180,6 +190,9 @@ func wrapRunFunctions(app *application, command *cobra.Command) {
 		app.parsed, app.origin = true, buildOrigin(command, app.arguments)
 		app.needsUpgradedNetwork = !slices.Contains(commandsBeforeUpgrade, strings.Fields(command.CommandPath())[1])
 		app.commandName = strings.Join(strings.Fields(command.CommandPath())[1:], " ")
+		if app.timeout > 0 && app.parsedTimeouts != nil {
+			app.parsedTimeouts <- app.timeout
+		}
 		return run(command, arguments)
 	}
 	for _, subcommand := range command.Commands() {

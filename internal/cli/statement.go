@@ -96,7 +96,8 @@ func (p *statementPrinter) addPage(page client.StatementPage) (err error) {
 	case !p.follows && !isFirst:
 		p.whole.Transfers = append(previous.Transfers, page.Transfers...)
 	case p.follows && (isFirst || len(page.Transfers) > 0):
-		p.app.printedResult, err = true, json.NewEncoder(p.app.stdout).Encode(page)
+		p.app.printedResult.Store(true)
+		err = json.NewEncoder(p.app.stdout).Encode(page)
 	}
 	return err
 }

@@ -50,7 +50,9 @@ func Run(ctx context.Context, network ledgerclient.Network, options Options) (su
 			return nil, fmt.Errorf("--results: %w", createErr)
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
-		writer = results.NewBackgroundWriter(file)
+		output := resultsOutput{ctx, file}
+		defer context.AfterFunc(ctx, output.extendDeadline)()
+		writer = results.NewBackgroundWriter(output)
 	}
 	r.tracker = newTracker(r.ledger.Genesis.Hash, r.load, r.startHeight, writer)
 	if recorded, isRecorded := r.load.(*recordedLoad); isRecorded {

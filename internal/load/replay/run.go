@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -112,6 +113,7 @@ func (r *run) sendLoad(ctx context.Context) (*Summary, error) {
 	r.pullStep, stopPulling = iter.Pull2(r.load.listSteps())
 	defer stopPulling()
 
+	defer cleanup.Begin(ctx)()
 	linkCtx, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
 	deliveries := make(chan delivery, len(r.links))
 	var links sync.WaitGroup

@@ -37,6 +37,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/platform/descriptors"
 	"rowena.example/snownet/internal/platform/httpserver"
@@ -155,6 +156,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		workers.Go(func() { s.followPolicy(ctx) })
 		s.local.Supervise(ctx, s.logger)
 	})
+	defer cleanup.Begin(ctx)()
 	return httpserver.Serve(ctx, server, tls.NewListener(listener, &tls.Config{GetConfigForClient: s.getTLSConfig}), shutdownTimeout)
 }
 

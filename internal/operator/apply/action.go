@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/collections"
 )
 
@@ -137,6 +138,7 @@ func (e *Executor) RestartNodes(ctx context.Context, start host.ActionRequest, r
 			return err
 		}
 		hosts, namesByHost := e.GroupByHost(current, collections.Map(current.FindEntries(start.Names), func(entry *spec.NodeEntry) inventory.Node { return entry.Node }))
+		defer cleanup.Begin(ctx)()
 		groups := slices.Collect(slices.Chunk(hosts.Addresses, restartGroupSize))
 		results, errs := make([][]string, len(groups)), make([]error, len(groups))
 		var workers sync.WaitGroup

@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/collections"
 	"rowena.example/snownet/internal/platform/process"
 )
@@ -25,6 +26,7 @@ type preconditionsKey struct{}
 
 // withdrawAnnouncement keeps entry for a later command if a host misses the withdrawal, until the announcement has expired.
 func (e *Executor) withdrawAnnouncement(ctx context.Context, current *spec.State, entry spec.AnnouncementEntry) {
+	defer cleanup.Begin(ctx)()
 	nodes := collections.Map(entry.Nodes, func(node inventory.Node) inventory.NodeStatus { return inventory.NodeStatus{Node: node} })
 	isOver := !entry.FailedAt.IsZero() && time.Since(entry.FailedAt).Abs() >= host.AnnouncementLifetime ||
 		e.sendAnnouncement(context.WithoutCancel(ctx), current, nodes, host.DeletionAnnouncement{ID: entry.ID, IsWithdrawn: true}) == nil

@@ -20,6 +20,7 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/collections"
 )
 
@@ -111,6 +112,7 @@ func Churn(ctx context.Context, network *apply.Executor, options ChurnOptions) (
 		return nil, err
 	}
 	defer endCommand()
+	defer cleanup.Begin(ctx)()
 	churn, err := newChurner(network, options)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
@@ -155,6 +156,7 @@ func fillArchive(ctx context.Context, network *apply.Executor, source observe.No
 	defer network.ReleaseNodes(ctx, names, reservation.Stop)
 	network.ReportProgress("restarting %s, to give it the blocks that only the copy of %s on host %s holds", archive.Name, source.Name, source.Address)
 	err = network.RunAnnouncedStop(ctx, names, inventory.Inventory.CanStop, func(ctx context.Context) error {
+		defer cleanup.Begin(ctx)()
 		_, err := network.ApplyAction(ctx, host.ActionRequest{Action: host.Stop, Names: names})
 		copyCtx, endWatch := network.WatchForDown(ctx, names)
 		defer endWatch()

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/reservation"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/collections"
 )
 
@@ -118,6 +119,7 @@ func Fault(ctx context.Context, network *apply.Executor, options FaultOptions) (
 	case options.Duration == 0:
 		return beginPermanentFault(ctx, network, request)
 	}
+	defer cleanup.Begin(ctx)()
 	affected, err := beginTimedFault(ctx, network, request, targets)
 	if len(affected) == 0 {
 		return nil, err

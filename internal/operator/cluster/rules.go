@@ -16,6 +16,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/collections"
 )
 
@@ -158,6 +159,7 @@ func requestRules(ctx context.Context, network *apply.Executor, version chain.Ru
 		}
 		return awaited, nil
 	})
+	defer cleanup.Begin(ctx)()
 	if _, err := network.CallHostsWithAction(context.WithoutCancel(ctx), host.ActionRequest{Action: host.RequestRules, Names: asked}); err != nil {
 		network.ReportProgress("some nodes keep the request until they restart: %v", err)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/diagnostics"
 	"rowena.example/snownet/internal/platform/memory"
 	"rowena.example/snownet/internal/platform/process"
@@ -50,6 +51,7 @@ func (l *Local) ApplyAction(ctx context.Context, request ActionRequest) ([]Failu
 		for index, name := range names {
 			workers.Go(func() {
 				results[index] = l.runNodeLocked(ctx, name, func(current *record) error {
+					defer cleanup.Begin(ctx)()
 					return l.applyToNode(context.WithoutCancel(ctx), current, request)
 				})
 				if results[index] != nil && l.isRecordInaccessible(name) {

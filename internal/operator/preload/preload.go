@@ -17,6 +17,7 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/platform/cleanup"
 )
 
 // StageFunc calls a task on sourceHost that runs Stage for the node sourceName.
@@ -50,6 +51,7 @@ func FillNetwork(ctx context.Context, network *apply.Executor, stage StageFunc, 
 	// A node may have been started meanwhile.
 	if nodes, err = listUnstartedNodes(ctx, network); err == nil {
 		// The installation is not canceled, since nodes that are left at the genesis could start another chain.
+		defer cleanup.Begin(ctx)()
 		ctx = context.WithoutCancel(ctx)
 		if report, err = InstallChain(ctx, network, staged.Head, source, nodes); err == nil && recordInstalled != nil {
 			err = recordInstalled()

@@ -7,6 +7,7 @@ import (
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/ledgerclient"
+	"rowena.example/snownet/internal/platform/cleanup"
 )
 
 // recordEpoch logs the start of the Plan's epoch with the blocks that it drops, and acknowledges that loss in this directory.
@@ -32,6 +33,7 @@ func (r *recoverer) recordEpoch(ctx context.Context) error {
 	if err != nil || loss == answerLostEarlier {
 		return err
 	}
+	defer cleanup.Begin(ctx)()
 	return ledger.Acknowledge(context.WithoutCancel(ctx), first)
 }
 

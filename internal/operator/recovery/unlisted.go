@@ -13,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/clock"
 )
 
@@ -199,6 +200,7 @@ func (g quorumGuard) selectNonQuorum(plan *Plan, nodes []Node) (names []string) 
 // runContactNodes applies start, calls waitForContact, and stops the nodes again.
 func (r *recoverer) runContactNodes(ctx context.Context, start host.ActionRequest) error {
 	r.network.ReportProgress("starting %s, to look for validators that still run", inventory.FormatNames(start.Names))
+	defer cleanup.Begin(ctx)()
 	started, err := r.applyAction(ctx, start)
 	if err != nil {
 		r.network.ReportProgress("%v", err)

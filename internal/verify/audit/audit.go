@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/payments/keys"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/credential"
 	"rowena.example/snownet/internal/verify/finding"
 )
@@ -143,6 +144,9 @@ func (a *auditor) runChecks(ctx context.Context) (*Report, error) {
 	defer a.releaseResources()
 	log, logError := readAnswerLog(a.options.ResultsFile, a.genesis.Hash, &a.probes, a.reportThrottledProgress)
 	defer func() { log.rows.closeFile() }()
+	if a.options.Follow { // The checks run after Stop is closed.
+		defer cleanup.Begin(ctx)()
+	}
 	if err := errors.Join(a.findUnmanagedNodes(ctx), a.pollAllNodes(ctx)); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/payments/accountset"
+	"rowena.example/snownet/internal/platform/cleanup"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/verify/audit"
@@ -163,6 +164,7 @@ func checkTrace(ctx context.Context, scenario *Scenario, reportProgress func(str
 
 // useNetwork covers the network's whole life.
 func (r *rehearsal) useNetwork(ctx context.Context, isNewDirectory, keepsFailedNetwork bool) {
+	defer cleanup.Begin(ctx)()
 	defer func() {
 		if r.keptDirectory == "" {
 			r.cleanupErr = r.deleteNetwork(context.WithoutCancel(ctx), isNewDirectory)
