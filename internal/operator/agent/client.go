@@ -216,6 +216,16 @@ func (c *Client) postBody(ctx context.Context, path string, request io.Reader) (
 
 // sendRequest returns the body of a response with status 200, which the caller closes.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	ctx, endWatch := c.watchLiveness(ctx)
+	responseBody, err := c.sendUnwatchedRequest(ctx, method, path, body)
+	if err != nil {
+		endWatch()
+		return nil, err
+	}
+	return watchedBody{responseBody, endWatch}, nil
+}
+
+func (c *Client) sendUnwatchedRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+"/v2/"+path, body)
 	if err != nil {
 		return nil, err
