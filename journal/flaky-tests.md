@@ -71,7 +71,7 @@ Each package ran in two to six copies on four cores, with `-shuffle` and stops o
 | node `RestoredDisksFormNoQuorum…` | **[The product](bugs/bug-moved-node-skips-its-bootstrap-node.md)** | |
 | ledgerclient `CallerLearnsWhether…` | **[The product](bugs/bug-pauses-keep-a-dead-stream-open.md)** | |
 | End-to-end tests that restart an agent | By reading: its port was ephemeral, so another test could take it meanwhile | They use the range of the stored networks |
-| node, once: `ThreadSanitizer: CHECK failed` | Probably Go 1.26's: all timers of a `synctest` bubble share one race context, and a goroutine fires a due timer on its own thread. Eight goroutines that receive from `time.After(0)` crashed 3 of 3 runs, and none on one thread | The test with whole nodes in a bubble uses one thread. Smaller bubbles can still meet it |
+| node, once: `ThreadSanitizer: CHECK failed` | Probably Go 1.26's: all timers of a `synctest` bubble share one race context, and a goroutine fires a due timer on its own thread. Eight goroutines that receive from `time.After(0)` crashed 3 of 3 runs, and none on one thread | The tests with whole nodes in a bubble use one thread. Smaller bubbles can still meet it |
 
 With three copies of the node package at `-race -parallel 32` on four cores, three tests passed their timeout of 60 s while the chain still grew: `HungSnapshotWrite…`, `NoCheckpointIsWritten…` and `ChunksReach…`.
 They pass at `-parallel 16` beside three other packages, and are unchanged.

@@ -3,7 +3,6 @@ package node
 import (
 	"crypto/ed25519"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -34,8 +33,7 @@ func startWithOpenedAccount(t *testing.T, startedCount int) (*testNetwork, chain
 }
 
 func TestReceiverKeyIsAdmittedOnlyIfEveryMemberWasSeenUpgraded(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		network, payment := startWithOpenedAccount(t, 4)
 		first, last := network.nodes[0], network.nodes[4]
 		_, err := first.api.Submit(t.Context(), network.signPayment(payment), 0)
@@ -63,8 +61,7 @@ func TestMemberWithARecordOfRelease4IsNotUpgraded(t *testing.T) {
 }
 
 func TestReceiverKeyIsFlaggedBeforeItIsPending(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		network, payment := startWithOpenedAccount(t, 5)
 		for _, node := range network.nodes { // No virtual time passes, so only a proposer can have logged the transfer.
 			require.False(t, storage.HasReceiverKeyFlag(vfs.OS{}, node.config.DataDirectory), node.config.Name)

@@ -21,10 +21,15 @@ func (n *testNode) useVirtualHost(links *virtual.Network, number int) netip.Addr
 	return host.GetIP()
 }
 
-// The race detector can crash if two threads fire timers of one bubble at once (golang/go#78156), so this test uses one thread.
-func TestNodesSurviveAPartitionARestartAndAJoinInVirtualTime(t *testing.T) {
+// runInVirtualTime is synctest.Test on one thread, so t must not be parallel. The race detector can crash if two threads
+// fire timers of one bubble at once (golang/go#78156).
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, test)
+}
+
+func TestNodesSurviveAPartitionARestartAndAJoinInVirtualTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) }) // The ends of connections are still in flight.
 		network, links := createTestNetwork(t, 5, 12), virtual.NewNetwork(20*time.Millisecond)
 		var addresses []netip.Addr
