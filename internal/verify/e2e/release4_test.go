@@ -13,6 +13,7 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/access"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // Release 4 has this build's peer protocol and formats, so these tests let it write its data itself.
@@ -198,6 +199,23 @@ func TestRelease4IsRefusedAfterATransferWithAReceiverKey(t *testing.T) {
 	restored.runCommand("restore %s --nodes 1", backupPath)
 	restored.runCommand("release add previous %s", n.programPath)
 	restored.startCommand("restart --all --to-release previous").expectExit(1, refusal)
+}
+
+func TestAgentOfRelease4ReportsNoReceiverKey(t *testing.T) {
+	const index = 10
+	n := newRelease4Network(t)
+	hostsPath, agents := n.startAgentsOf(n.programPath, "east")
+	startProgram(n.ctx, t, n.programPath, "release", "add", "next", binaryPath, "--dir", agents[0].directory).expectExit(0)
+	n.runCommand("up --hosts %s --nodes 1 --accounts %d --release next %s", hostsPath, index, shortSchedule)
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	n.runCommand("transfer --from 1 --to %d --to-key %s --amount 7", index, key)
+	var violation error
+	rollback := n.startCommand("restart --all --to-release default --force") // It overrides no such refusal, and waits for no vote.
+	if rollback.waitForExit(); !strings.Contains(rollback.formatOutput(), "cannot read this chain") {
+		violation = fmt.Errorf("the rollback was not refused: %s", rollback.formatOutput())
+	}
+	knownissue.ExpectFailure(t, "rollback-misses-unreported-receiver-key", violation)
 }
 
 func TestResumeKeepsTheTraceWithAddedReceiverKeys(t *testing.T) {
