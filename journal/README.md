@@ -28,7 +28,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [signature-verdicts](signature-verdicts.md) | Dividing the signatures, against carrying coordinates |
 | Large networks | [full-network-runs](full-network-runs.md), [large-network-costs](large-network-costs.md), [busy-nodes](busy-nodes.md), [takeover-at-the-peak](takeover-at-the-peak.md), [sudden-load](sudden-load.md), [ordinary-mtu](ordinary-mtu.md), [verification-switch](verification-switch.md), [large-history-runs](large-history-runs.md) | Slow machines, the costs that grow with the roster, and the long runs |
 | | [where-the-time-goes](where-the-time-goes.md) | The full network's time by stage and by activity, and what stands in the way |
-| | [shared-checks](shared-checks.md), [slow-validators](slow-validators.md), [faults-at-the-peak](faults-at-the-peak.md), [lookup-proofs](lookup-proofs.md) | One signature check on each machine; avoiding slow validators; takeovers and restarts near the capacity; budgets for look-ups |
+| | [shared-checks](shared-checks.md), [slow-validators](slow-validators.md), [faults-at-the-peak](faults-at-the-peak.md), [lookup-proofs](lookup-proofs.md), [route-budgets](route-budgets.md) | One signature check on each machine; avoiding slow validators; takeovers and restarts near the capacity; budgets for look-ups |
 | | [overload-control](overload-control.md), [key-table-in-files](key-table-in-files.md) | Why overload lost goodput; the memory of account changes |
 | Teams | [access](access.md), [opening-accounts](opening-accounts.md), [receiver-key](receiver-key.md), [pool-behind-a-proxy](pool-behind-a-proxy.md), [python-and-typescript-packages](python-and-typescript-packages.md), [pool-rules](pool-rules.md), [release-gate](release-gate.md), [divergence-trace](divergence-trace.md) | Roles, keys, SDKs and the comparison of releases |
 | Lost data | [chain-format](chain-format.md), [version-floor](version-floor.md) | One change of the chain's format; one migration instead of mixed releases |

@@ -2,9 +2,7 @@
 
 Models that tested the system saw these once, or found them by reading. None has a test. [Known issues](../README.md#known-issues) lists the confirmed bugs.
 
-- `computeMemoryLimit` allows a fixed 16 MiB for goroutine stacks. [160 concurrent batches of repeats](bugs/bug-lookup-waiters-poll-for-evictions.md) take four to six times the CPU time of 80, probably in garbage collection. It also slows [a burst of connections](bugs/bug-unsent-request-bodies.md). Counting the stacks is untried.
 - By reading: catch-up, snapshots and backfill omit the archive nodes beside two slow holders, and a peer that stops just before a snapshot download costs 2 s or more.
-- By reading: a block read whose client has left [keeps retrying](bugs/bug-concurrent-streams-exceed-holder-limit.md) a busy holder for up to 25 s, and may delay other reads.
 - Seen once: after an interrupt, a scenario's report said that a node had stopped serving, although only the check was cancelled.
 - Seen in the [promise check](promise-check.md), on saturated cores: a stream of an archive node's whole chain timed out after 100 s. It is not traced.
 - Seen once at a load average of 187: when one node could not receive large packets, most transfers took over 2 s, and up to 16 s. It was not repeated on an idle machine.
@@ -22,13 +20,15 @@ Most are by reading, and none has a test.
 - A nonce store whose end is cut or zeroed looks like one that crashed. Resends of a `Pool`'s segments bypass its budget.
 - Seen once: `drain` failed with ENOSPC on `record.json`, on a simulated full disk with a block size of 0.
 - The drain of an archive at 30,000/s, and answers just above the signature budget, were late in release 4. The simulator shows neither.
-- `api_invalid_transfers` also counts valid transfers that a node refuses after a pause, and by reading such refusals slow their connection like invalid ones.
-- Hundreds of nodes that look up pruned transfers at one archive can exceed its 1,024 streams. An archive's download from a store for a look-up is outside the budget.
 - After a block that left a backlog, a failed proposer is detected only after 950 ms. With a slow backup, one simulated run of an unreleased variant took 6.7 s.
 - On a saturated machine, `status` can name a slow disk as a slow CPU.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
-- `askHoldersForUse` asks holders one at a time and keeps only the last error, so a silent holder after a busy one may fail a look-up that a retry would answer. Found by reading.
 - System seed 51411: an agent that is down between the stop and the start of a `churn` restart leaves the node stopped. `churn` counts the action as abandoned and exits with 0, and the test expects the node to run without `up`.
-- Reproduced, without a test: beside a paused only archive and 10 look-ups a second that only it can answer, about 3% of those that live peers can answer take 2.01 s. By reading, the former use up `bypassBudget`.
 - Two exemptions of the system test are wider than their causes: any node's restored image sets `hasCopiedData`, and an unused copy stays exempt after a failed `host remove`.
 - By reading, `add` and `restore` can refuse a network that fitted before they counted opened accounts.
+- TLS handshakes of the API have no CPU budget, and the check of a request's `position` or cursor at peers has no limit on concurrency. A simultaneous burst of look-ups from over 500 nodes still exceeds an archive's 1,024 streams.
+- State sync takes the newest epoch of any sampled summary without a proof, so a wrong encoding of summaries would keep a lagging node from catching up.
+- Behind nginx with a paused node, an invalid transfer usually ends with `ErrOutcomeUnknown`. A default `Pool` whose only route is a TCP load balancer believes the one node that it reaches, as with `FixedEndpoints`.
+- A safe remedy for a lost manifest needs each sender's range of nonces in `UnfinishedReplay`, and a way to close the unused ones. It is not built.
+- An upgrade does not stop for a node that the kernel kills for its memory. `drain` does not wait until a new archive node has indexed its store.
+- Seen once: a transfer took 4.8 s beside a partitioned minority, probably because a concurrent kill cost the quorum.
