@@ -10,14 +10,17 @@ where concurrent commands had changed the network.
 
 | Condition | Cases | Before | After |
 | --- | --- | --- | --- |
-| Agents paused, with or without their nodes | 60 | 0 to 0.4; `transfer` and `account` 1.6; `replay` and `benchmark` 3.1; `audit --follow` 12 and 29 | Not repeated |
-| Nodes paused | 56 | Below 1.5; `audit --follow` 8; `restart` 9 | Not repeated |
-| S3 server that never answers | 6 | 0 to 0.5 | Not repeated |
+| Agents paused, with or without their nodes | 60 | 0 to 0.4; `transfer` and `account` 1.6; `replay` and `benchmark` 3.1; `audit --follow` 12 and 29 | The same; `audit --follow` 11 and 33 |
+| Nodes paused | 56 | Below 1.5; `audit --follow` 8; `restart` 9 | Below 1; `audit --follow` 8 |
+| S3 server that never answers | 6 | 0 to 0.5 | Below 1 |
 | Every lock of `--dir` held | 58 | 17 take 28; `recover`, `audit --follow` and two `fault --for` over 40 | 10; `churn` 29; `audit --follow` 88; `fault --for` 58 |
 | FIFO without a peer as a file | 35 | **20 never**; the others refuse it or fail earlier | 10 |
 | Full pipe as standard output | 6 | **All never** | 10 to 11 |
 | Hosts paused in mid-run (SIGINT only) | 10 | Not measured | 0 to 7; `audit --follow` 22; `churn` 30 |
 | No fault: `demo`, `sim`, `generate`, `run` and others | 12 | Not measured | 0 to 1.6 |
+
+The cases of one condition shared a network, so a command that changes it may have resumed or stopped the paused nodes
+for later ones.
 
 ## Cause
 
