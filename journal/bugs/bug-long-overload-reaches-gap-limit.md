@@ -25,11 +25,21 @@ The guess that the demotions were omissions was wrong. All ten were for lateness
 
 [On 600 validators](../small-network-runs.md#twelfth-round), the goodput went from 32,500/s to 47,700 and 46,200/s, in one run before and two after. In the one with logging, the pools stayed under 110,000, and the account under 6,100 gaps.
 
+24 validators on three cores ran both builds alternately, on a shared machine. The overload was 150,000/s for 12 s, from three Pools and 5,000 accounts. An audited overload of the new build failed only P3.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Overload: accepted a second, and demotions | 24,600, 40,000 and 34,400; 5, 0 and 0 | 36,200, 36,000 and 40,700; 0, 0 and 1 (not traced) |
+| 5,000/s: p99 in ms of ten runs | 146 to 200, median 167 | 151 to **399**, median 177 |
+| 25,000/s: p99 in ms of six runs | 228 to 532, median 333 | 213 to **771**, median **448** |
+
+No validator refused a transfer in the three runs at 25,000/s whose counters I kept, so I take that difference for noise. I have not shown it.
+
 **Cost.** An overdue transfer far ahead of a reordered account gets 429 until 4 s after the last late nonce. A single account's backlog from three Pools drains at about 17,000/s. The nodes refused 12 million sends for 9 million transfers,
 against 4.7 million for 6.9 million. No format or message changed.
 
 **Still open.** New transfers are not held back before 12,288 gaps, so the first seconds of an overload can still reach the limit. A Pool of release 4 has the slow end of the backlog. 2,000 validators were not run again.
 
-**What did not show it.** 24 and 48 validators with equally fast generators kept their goodput for two minutes, although the account swung between 0 and 22,000 nonces a second.
+**It is rare on one machine.** In five other runs, 24 and 48 validators with equally fast generators kept their goodput for 80 to 120 s, although the account swung between 0 and 22,000 nonces a second.
 
 **Tests.** `TestAccountAtItsGapLimitAddsNoWaitingTransfersDuringABacklog`, `TestLeadIsBoundedOnlyWhileAnAccountIsReordered`, `TestClientsThatShareAnAccountStayAwayFromItsGapLimit`, `TestBacklogKeepsItsOrderAtALimitOnTheLead`.
