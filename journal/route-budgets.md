@@ -53,7 +53,7 @@ At a validator that reads the old blocks from the archive, five of those floods 
 
 - Every request is charged 50 µs of half of the threads' time, in order of arrival.
 - A read that may wait for a disk or a peer holds no turn. It waits for its budget first, and is charged afterwards.
-- Blocks of over 1,024 transfers share a limit of 65,536 transfers. A reader that must wait drops its block, and reads it again.
+- A reader holds its block as varints, and encodes 1,024 transfers at a time.
 - 64 small posts wait for a turn at a time, and the waiting streams share 8,192 transfers a round. So neither kind delays the other by thousands of turns.
 - 64 waiters of a limit look for a holder to evict, and all requests share 512 workers for look-ups.
 - Signature checks and error answers run on another goroutine. That took the stacks of 4,000 connections from 80 MB to 50 MB, and single posts from 3,300 to 5,000 a second.
@@ -64,6 +64,7 @@ At a validator that reads the old blocks from the archive, five of those floods 
 ## What failed
 
 - Charging each read its whole duration. Hundreds that waited for one lock ran up a debt, which held their connections for 40 s and delayed posts by 6 s. Overlapping waits now count once.
+- A limit of 65,536 transfers for all readers of large blocks, with which the tables were measured. It [evicted steady readers](bugs/bug-slow-block-readers-evicted.md).
 - Charging a small read up to 500 µs. Waits for the history then cut 18,000 reads a second to 3,800.
 - A new stack for every small answer. A lone reader lost up to a third of its rate, and the peak fell by a few MiB at most.
 
@@ -100,7 +101,6 @@ Large answers are faster because huma no longer scans their JSON a second time.
 
 - A node serves 10,000 requests a second for each thread at most, about half of what a flood got.
 - 64 streams of full blocks get 70 MB/s together instead of 114 MB/s.
-- Four clients at a time read a full block. While another waits, one that takes over 1 s for it, or a stream that reads under 256 KiB/s, loses its connection.
 - A fifth concurrent read of `/metrics` waits, and gets 429 after 2 s, instead of 503 at once.
 - Thousands of connections with small requests now take up to 184 MiB instead of 160 MiB, since the collector has more room.
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -30,9 +29,9 @@ type blockInput struct {
 	Signatures bool   `query:"signatures" doc:"Include each transfer's signature."`
 }
 
-func (s *Server) getBlock(ctx context.Context, state State, input *blockInput) (client.Block, error) {
+func (s *Server) getBlock(ctx context.Context, state State, input *blockInput) (packedBlock, error) {
 	if input.Height > state.AcceptedHeight {
-		return client.Block{}, newError(http.StatusNotFound, client.CodeNotFound,
+		return packedBlock{}, newError(http.StatusNotFound, client.CodeNotFound,
 			"block %d is not accepted here yet; the accepted height is %d", input.Height, state.AcceptedHeight).setHeight(state.AcceptedHeight)
 	}
 	limit := s.blockReads
@@ -40,42 +39,21 @@ func (s *Server) getBlock(ctx context.Context, state State, input *blockInput) (
 		limit = s.peerBlockReads
 	}
 	if err := limit.acquireForRequest(ctx); err != nil {
-		return client.Block{}, err
+		return packedBlock{}, err
 	}
-	block, reserved, err := s.readBlock(ctx, input.Height, input.Signatures, s.largeBlocks.acquireWeighted)
-	if reserved != nil {
-		getConnection(ctx).holdForRequest(reserved)
-	}
-	return block, err
+	return s.readBlock(ctx, input.Height, input.Signatures)
 }
 
-// readBlock also returns a slot of s.largeBlocks if the block is large, even with an error. The caller must release
-// it once the block is written. reserve waits for that slot, and the block is not held meanwhile.
-func (s *Server) readBlock(ctx context.Context, height uint64, hasSignatures bool,
-	reserve func(ctx context.Context, weight int, evict func()) (*slot, error),
-) (block client.Block, reserved *slot, err error) {
-	maxCost, evict := s.getMaxReadCost(height), getConnection(ctx).slot.evict
-	var missingWeight int
-	read := func() {
+func (s *Server) readBlock(ctx context.Context, height uint64, hasSignatures bool) (block packedBlock, err error) {
+	s.readBudget.runWithoutTurn(s.getMaxReadCost(height), func() {
 		var executed chain.ExecutedBlock
 		if executed, err = s.backend.ReadBlock(ctx, height); err != nil {
 			err = fmt.Errorf("block %d: %w", height, err)
-			return
+		} else {
+			block = s.describeBlock(executed, hasSignatures)
 		}
-		if weight := min(len(executed.Transfers), s.largeBlocks.capacity); weight > smallBlockTransfers && reserved == nil {
-			if reserved = s.largeBlocks.tryAcquire(weight, evict); reserved == nil {
-				missingWeight = weight
-				return
-			}
-		}
-		block = s.describeBlock(executed, hasSignatures)
-	}
-	if s.readBudget.runWithoutTurn(maxCost, read); missingWeight > 0 {
-		if reserved, err = reserve(ctx, missingWeight, evict); err == nil {
-			s.readBudget.runWithoutTurn(maxCost, read)
-		}
-	}
-	return block, reserved, err
+	})
+	return block, err
 }
 
 // getMaxReadCost leaves the bound on a block that is not stored here to the byte rate of its source.
@@ -86,19 +64,8 @@ func (s *Server) getMaxReadCost(height uint64) time.Duration {
 	return maxSmallReadCost
 }
 
-func (s *Server) describeBlock(executed chain.ExecutedBlock, hasSignatures bool) client.Block {
-	block := client.Block{
-		BlockHeader: s.describeHeader(executed.Header, executed.ID),
-		Transfers:   make([]client.BlockTransfer, len(executed.Transfers)),
-	}
-	for i := range block.Transfers {
-		transfer := &block.Transfers[i]
-		transfer.Payment, transfer.Kind = describePayment(executed.Transfers[i].Payment, executed.Transfers[i].OpenedAccount)
-		transfer.Status, transfer.Reason = describeOutcome(executed.Outcomes[i])
-		if transfer.SenderKey = executed.Transfers[i].SenderKey; hasSignatures {
-			transfer.Signature = (*client.Signature)(&executed.Transfers[i].Signature)
-		}
-	}
+func (s *Server) describeBlock(executed chain.ExecutedBlock, hasSignatures bool) packedBlock {
+	block := packedBlock{client.Block{BlockHeader: s.describeHeader(executed.Header, executed.ID)}, packTransfers(executed, hasSignatures)}
 	for _, change := range executed.Changes {
 		block.RosterChanges = append(block.RosterChanges, client.RosterChange{
 			Kind: changeKindNames[change.Kind], Name: change.Validator.Name, Site: change.Validator.Site, ValidatorID: change.Validator.ID.String(),
@@ -240,28 +207,29 @@ func (s *Server) writeBlockLine(ctx context.Context, output *lineWriter, held *s
 	} else if err != nil {
 		return err
 	}
-	var value any
-	var reserved *slot
+	var block packedBlock
 	if headersOnly {
-		s.readBudget.runWithoutTurn(s.getMaxReadCost(height), func() { value, err = s.readHeader(ctx, height) })
-	} else if value, reserved, err = s.readBlock(ctx, height, false, s.largeBlocks.acquireWithoutTimeout); reserved != nil {
-		defer reserved.release()
+		s.readBudget.runWithoutTurn(s.getMaxReadCost(height), func() { block.BlockHeader, err = s.readHeader(ctx, height) })
+	} else {
+		block, err = s.readBlock(ctx, height, false)
 	}
 	if err := cmp.Or(err, checkEpoch(s.getState().State, epoch)); err != nil {
 		return err
 	}
-	line, err := s.encodeLargeRead(ctx, value)
-	if err != nil {
-		return err
+	if !headersOnly {
+		output.err = s.writeBlock(block, func(data []byte) error {
+			output.writeEncoded(data)
+			output.flush() // The wait for the next turn must not count against the write deadline.
+			return output.err
+		}, held)
+		return nil
 	}
-	held.setIdle(true)
-	for part := range slices.Chunk(append(line, '\n'), minBlockBytesPerIdleTime) {
-		if reserved != nil {
-			reserved.idleSince.Store(new(time.Now()))
-		}
-		output.writeEncoded(part)
+	line, err := s.encodeLargeRead(ctx, block.BlockHeader)
+	if err == nil {
+		held.setIdle(true)
+		output.writeLine(line)
 	}
-	return nil
+	return err
 }
 
 func (s *Server) readHeader(ctx context.Context, height uint64) (client.BlockHeader, error) {

@@ -85,10 +85,6 @@ func (l *concurrencyLimit) acquireForRequest(ctx context.Context) error {
 func (l *concurrencyLimit) acquireWeighted(ctx context.Context, weight int, evict func()) (*slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	return l.acquireWithoutTimeout(ctx, weight, evict)
-}
-
-func (l *concurrencyLimit) acquireWithoutTimeout(ctx context.Context, weight int, evict func()) (*slot, error) {
 	if held := l.waitForSlot(ctx, weight, evict); held != nil {
 		return held, nil
 	}
@@ -126,18 +122,6 @@ func (l *concurrencyLimit) waitForSlot(ctx context.Context, weight int, evict fu
 			return nil
 		}
 	}
-	return l.newSlot(weight, evict)
-}
-
-// tryAcquire is acquireWeighted, but returns nil instead of waiting.
-func (l *concurrencyLimit) tryAcquire(weight int, evict func()) *slot {
-	if !l.slots.TryAcquire(int64(weight)) {
-		return nil
-	}
-	return l.newSlot(weight, evict)
-}
-
-func (l *concurrencyLimit) newSlot(weight int, evict func()) *slot {
 	held := &slot{limit: l, weight: weight, acquiredAt: time.Now(), evict: evict}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -1,10 +1,6 @@
 package api
 
-import (
-	"time"
-
-	"rowena.example/snownet/internal/chain"
-)
+import "time"
 
 // Limits on one request. Input past them gets a 4xx status.
 const (
@@ -55,11 +51,7 @@ const (
 	// free waiters: 26,214 if it is alone. That leaves most of its share of the waiters to new transfers.
 	minLookupQueueLength = 1024
 	lookupQueueDivisor   = 4
-	// A block of over smallBlockTransfers holds up to 550 bytes for each until its client has read it. Such
-	// blocks have maxLargeBlockTransfers together. A stream loses its share if it reads under minBlockBytesPerIdleTime.
-	smallBlockTransfers, maxLargeBlockTransfers = 1024, 4 * chain.DefaultBlockTransfers
-	minBlockBytesPerIdleTime                    = 256 << 10
-	// Beyond that, a block stream, a block read and a body over smallBodyBytes each hold about 0.5 MB at most.
+	// A block stream, a block read and a body over smallBodyBytes each hold about 0.5 MB at most, and a read with signatures 1.6 MB.
 	// Block streams and block reads that need peers each have a second limit of the same size.
 	maxBlockStreams = 64
 	maxBlockReads   = 32

@@ -135,7 +135,7 @@ func TestConcurrentWaitsAreChargedOnce(t *testing.T) {
 	})
 }
 
-// largeBlockBackend has one transfer over smallBlockTransfers in block 1, and takes readTime for a read.
+// largeBlockBackend has three parts of transfers in block 1, and takes readTime for a read.
 type largeBlockBackend struct {
 	stalledBackend
 	readTime time.Duration
@@ -145,28 +145,24 @@ func (b largeBlockBackend) ReadBlock(ctx context.Context, height uint64) (chain.
 	if time.Sleep(b.readTime); height > 1 {
 		return b.stalledBackend.ReadBlock(ctx, height)
 	}
-	block := chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, make([]chain.Transfer, smallBlockTransfers+1))
-	return chain.ExecutedBlock{Block: block, Outcomes: slices.Repeat([]chain.Outcome{chain.Accepted}, smallBlockTransfers+1)}, nil
+	const transferCount = 3000
+	block := chain.NewBlock(chain.Header{Rules: chain.Rules1, Height: height}, nil, make([]chain.Transfer, transferCount))
+	return chain.ExecutedBlock{Block: block, Outcomes: slices.Repeat([]chain.Outcome{chain.Accepted}, transferCount)}, nil
 }
 
-func TestUnreadLargeBlocksShareOneLimit(t *testing.T) {
-	for _, target := range []string{"/v1/blocks/%d", "/v1/blocks?from=%d&to=%[1]d"} {
+func TestSlowReadersOfLargeBlocksKeepTheirConnections(t *testing.T) {
+	for _, target := range []string{"/v1/blocks/1", "/v1/blocks?from=1&to=1"} {
 		runWithPipeBackend(t, largeBlockBackend{}, func(t *testing.T, p *pipeServer) {
-			p.PublishState(State{AcceptedHeight: 2, Health: client.HealthServing, ServesReads: true})
-			require.True(t, p.largeBlocks.slots.TryAcquire(maxLargeBlockTransfers-smallBlockTransfers-1))
-			timeRead := func(height int) time.Duration {
-				startedAt := time.Now()
-				statusCode, err := p.readResponse(p.writeRequest(formatRequest("GET", fmt.Sprintf(target, height), "")))
-				require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err})
-				return time.Since(startedAt)
+			p.PublishState(State{AcceptedHeight: 1, Health: client.HealthServing, ServesReads: true})
+			var connections []net.Conn
+			for range maxBlockReads {
+				connections = append(connections, p.writeRequest(formatRequest("GET", target, "")))
 			}
-			unread := p.writeRequest(formatRequest("GET", fmt.Sprintf(target, 1), ""))
-			require.Zero(t, timeRead(2), "a small block needs no slot")
-			require.InDelta(t, minRequestIdleTime, timeRead(1), float64(evictionInterval))
-			_, err := p.readResponse(unread)
-			require.Error(t, err, "the node must have dropped the unread block")
-			synctest.Wait()
-			require.Zero(t, timeRead(1))
+			time.Sleep(writeTimeout / 2)
+			for _, connection := range connections {
+				statusCode, err := p.readResponse(connection)
+				require.Equal(t, []any{http.StatusOK, nil}, []any{statusCode, err}, target)
+			}
 		})
 	}
 }
@@ -270,7 +266,7 @@ func TestLimitsTogetherFitTheMemoryCap(t *testing.T) {
 	const memoryCap, maxConnections, connectionBytes = 192 << 20, 4096, 27 << 10
 	resultBytes := int(reflect.TypeFor[waiter]().Size() + reflect.TypeFor[client.Result]().Size())
 	var violation error
-	if total := maxConnections*connectionBytes + maxBatchResults*resultBytes + maxLargeBlockTransfers*550 + maxAccountPages*7<<20; total > memoryCap {
+	if total := maxConnections*connectionBytes + maxBatchResults*resultBytes + maxBlockStreams<<19 + maxAccountPages*7<<20; total > memoryCap {
 		violation = fmt.Errorf("the limits allow %d MiB, expected at most %d", total>>20, memoryCap>>20)
 	}
 	knownissue.ExpectFailure(t, "busy-connections-exceed-memory", violation)

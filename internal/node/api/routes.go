@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"reflect"
 	"sync"
 	"time"
 
@@ -94,6 +95,7 @@ func (s *Server) buildConfig() huma.Config {
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
 	config.Info.Description = apiDescription
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", nameSchema)
+	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[packedBlock](), reflect.TypeFor[client.Block]())
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", Description: "Required over https, except by /healthz and /readyz."}}
 	if s.access != nil {
 		config.Security = []map[string][]string{{"token": {}}}
@@ -104,7 +106,14 @@ func (s *Server) buildConfig() huma.Config {
 		switch typed := body.(type) {
 		case *apiError:
 			s.completeError(typed, ctx.SetHeader)
-		case client.Block, client.AccountPage, client.AccountChangePage, client.Roster, client.BlockTraces:
+		case packedBlock:
+			return bodyWriter(func(writer io.Writer) error {
+				return s.writeBlock(typed, func(data []byte) error {
+					_, err := writer.Write(data)
+					return err
+				}, getConnection(ctx.Context()).requestSlots...)
+			}), nil
+		case client.AccountPage, client.AccountChangePage, client.Roster, client.BlockTraces:
 			if data, err := s.encodeLargeRead(context.WithoutCancel(ctx.Context()), body); err == nil {
 				return data, nil
 			}
@@ -114,9 +123,14 @@ func (s *Server) buildConfig() huma.Config {
 	return config
 }
 
+// bodyWriter is a response body that writes its own JSON.
+type bodyWriter func(io.Writer) error
+
 // jsonFormat writes a json.RawMessage as it is, where huma would scan and copy it outside the budget.
 var jsonFormat = huma.Format{Unmarshal: json.Unmarshal, Marshal: func(writer io.Writer, value any) (err error) {
 	switch typed := value.(type) {
+	case bodyWriter:
+		err = typed(writer)
 	case json.RawMessage:
 		_, err = writer.Write(append(typed, '\n'))
 	case *apiError: // Thousands of connections may get 429. For a small read, the new stack would cost a fifth of its time.
@@ -166,7 +180,7 @@ func registerRead[I, O any, P readInput[I], Q readOutput[O]](s *Server, api huma
 		if err := cmp.Or(checkEpoch(latest, state.Epoch), err); err != nil {
 			return nil, s.convertError(err)
 		}
-		if _, hasOwnPosition := any(&body).(*client.Block); !hasOwnPosition {
+		if _, hasOwnPosition := any(&body).(*packedBlock); !hasOwnPosition {
 			Q(&body).SetChainView(latest.getChainView())
 		}
 		return &response[O]{body}, nil

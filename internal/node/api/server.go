@@ -83,7 +83,7 @@ type Server struct {
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
 	statementReads, statementStreams, traceReads, metricReads                                   *concurrencyLimit
-	blockStreams, peerBlockStreams, blockReads, peerBlockReads, largeBlocks                     *concurrencyLimit
+	blockStreams, peerBlockStreams, blockReads, peerBlockReads                                  *concurrencyLimit
 }
 
 // publishedState is a State, and channels that are closed when any other State, and one with another
@@ -115,7 +115,6 @@ func NewServer(config Config) *Server {
 		peerBlockReads:   newConcurrencyLimit("block reads at peers", maxBlockReads, minRequestIdleTime),
 		largeBodies:      newConcurrencyLimit("batch uploads", maxLargeBodies, minRequestIdleTime),
 		batchResults:     newConcurrencyLimit("results of batches", maxBatchResults, minRequestIdleTime),
-		largeBlocks:      newConcurrencyLimit("transfers of large blocks", maxLargeBlockTransfers, minRequestIdleTime),
 		accountPages:     newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	s.transferStreams.sharesTime, s.streamTurnFactor = true, min(max(config.ThreadCount, 1), maxStreamTurnFactor)
