@@ -106,7 +106,7 @@ func (p *Pool) receiveResult(s *stream, sent send, event *StreamEvent, now time.
 		return answer, entry.callback
 	}
 	entry.refusalCount++
-	if invalidTransferStatuses[result.Reason] != 0 && p.recordInvalid(s, entry, &answer, now) {
+	if invalidTransferStatuses[result.Reason] != 0 && p.recordInvalid(s, event.Node, entry, &answer, now) {
 		return answer, entry.callback
 	}
 	if isLatestSend {

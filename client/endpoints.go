@@ -48,6 +48,8 @@ type node struct {
 	// denialCount counts the denials of access since the last other response of a node. deniesAccess says that lastError is a conclusive one.
 	denialCount  int
 	deniesAccess bool
+	// proxiedNames has the node that answered each of the last segments, if the endpoint is a proxy.
+	proxiedNames []string
 	// isUnlisted says that the last list of endpoints from a serving node lacked this one.
 	isUnlisted bool
 	// If isDialing, runNode has been connecting since dialedAt.
@@ -162,7 +164,7 @@ func (p *Pool) recordFailure(s *stream, err error) (retryAfter time.Duration) {
 	} else if isAPIError {
 		target.denialCount = 0
 	}
-	target.deniesAccess = isDenial(err) && s.isConclusive(target.denialCount)
+	target.deniesAccess = isDenial(err) && (!s.isSegmented || target.denialCount >= minProxyRequests)
 	if target.isDialing, target.lastError = false, fmt.Errorf("node %s: %w", target.Name, err); errors.Is(err, ErrChainReplaced) {
 		target.lastError = errors.New(target.lastError.Error()) // Only checkChain reports ErrChainReplaced.
 	}

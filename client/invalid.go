@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -19,9 +20,9 @@ var invalidTransferStatuses = map[string]int{
 // nodeIdentity is the same for all streams and endpoints that lead to one node.
 type nodeIdentity struct{ genesisHash, nodeName string }
 
-// proxyRefusalCount refusals through a proxy count as that of one node. A proxy chooses a node for each request,
-// so it reaches a correct one within that many, which then takes the transfer or the token.
-const proxyRefusalCount = 16
+// A proxy chooses a node for each request. Within minProxyRequests it reaches a correct one, and the last
+// maxProxyRequests show the nodes behind it.
+const minProxyRequests, maxProxyRequests = 16, 64
 
 // maxRecheckDelay bounds the time after which a node that has called a transfer invalid is asked again.
 const maxRecheckDelay = 10 * time.Second
@@ -29,21 +30,24 @@ const maxRecheckDelay = 10 * time.Second
 // invalidVerdict is one node's refusal of one transfer.
 type invalidVerdict struct {
 	// The node may be asked again from recheckAt on.
-	recheckAt    time.Duration
-	refusalCount int
+	recheckAt time.Duration
+	// proxiedNames are the nodes that have refused it, if the node is a proxy.
+	proxiedNames []string
 	isCounted    bool
 }
 
-// recordInvalid notes that the node of s has called entry invalid. Once more than half of the Pool's
+// recordInvalid notes that the node of s, or proxiedName behind it, has called entry invalid. Once more than half of the Pool's
 // nodes have done so, and none holds it, it sets answer.Err and returns true.
-func (p *Pool) recordInvalid(s *stream, entry *submission, answer *Answer, now time.Duration) (isFinal bool) {
+func (p *Pool) recordInvalid(s *stream, proxiedName string, entry *submission, answer *Answer, now time.Duration) (isFinal bool) {
 	if entry.invalidAt == nil {
 		entry.invalidAt = map[nodeIdentity]invalidVerdict{}
 	}
 	verdict := entry.invalidAt[s.nodeIdentity]
-	verdict.refusalCount++
+	if s.isSegmented && !slices.Contains(verdict.proxiedNames, proxiedName) {
+		verdict.proxiedNames = append(verdict.proxiedNames, proxiedName)
+	}
 	verdict.recheckAt = now + time.Nanosecond // The next step resends it.
-	if verdict.isCounted = verdict.isCounted || s.isConclusive(verdict.refusalCount); verdict.isCounted {
+	if verdict.isCounted = !s.isSegmented || s.node.isProxiedMajority(verdict.proxiedNames); verdict.isCounted {
 		verdict.recheckAt = now + min(max(now-entry.createdAt, maxTimeout), maxRecheckDelay)
 	}
 	entry.invalidAt[s.nodeIdentity] = verdict
@@ -62,9 +66,15 @@ func (p *Pool) recordInvalid(s *stream, entry *submission, answer *Answer, now t
 	return true
 }
 
-// isConclusive reports whether refusalCount refusals through the endpoint of s are those of one node.
-func (s *stream) isConclusive(refusalCount int) bool {
-	return !s.isSegmented || refusalCount >= proxyRefusalCount
+// recordProxiedNode notes the node that has answered a request through the proxy n.
+func (n *node) recordProxiedNode(name string) {
+	n.proxiedNames = append(n.proxiedNames[max(len(n.proxiedNames)+1-maxProxyRequests, 0):], name)
+}
+
+// isProxiedMajority reports whether names has more than half of the nodes behind the proxy n, or of targetNodeCount.
+func (n *node) isProxiedMajority(names []string) bool {
+	nodeCount := len(slices.Compact(slices.Sorted(slices.Values(n.proxiedNames))))
+	return len(n.proxiedNames) >= minProxyRequests && 2*len(names) > min(nodeCount, targetNodeCount)
 }
 
 // countNodes returns the number of distinct connected nodes, plus that of the endpoints that may return.

@@ -30,6 +30,7 @@ const (
 	modePaused
 	modeDown
 	modeUntrusted
+	modeUnavailable
 )
 
 // routedNetwork is an http.RoundTripper to the nodes n0, n1 and so on, and to a buffering proxy with the host name "proxy".
@@ -117,8 +118,8 @@ func (n *routedNetwork) RoundTrip(request *http.Request) (*http.Response, error)
 	context.AfterFunc(request.Context(), func() { _ = writer.CloseWithError(context.Cause(request.Context())) })
 	go func() {
 		result := `{"status":"accepted","confirmed":true}`
-		if mode == modeRefusing {
-			result = `{"status":"refused","reason":"bad_signature"}`
+		if reason := map[nodeMode]string{modeRefusing: "bad_signature", modeUnavailable: "unavailable"}[mode]; reason != "" {
+			result = `{"status":"refused","reason":"` + reason + `"}`
 		}
 		_, _ = fmt.Fprintf(writer, `{"health":"serving","node":"n%d"}`+"\n", index)
 		for lines, lineCount := bufio.NewScanner(request.Body), 0; lines.Scan(); {
@@ -169,6 +170,25 @@ func TestMinorityBehindAProxyFailsNoTransfer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMinorityBehindAProxyFailsNoTransferThatTheOthersDefer(t *testing.T) {
+	runOnOneThread(t, func(t *testing.T) {
+		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable}}
+		require.ErrorIs(t, submitWithTimeout(t, network.openPool(t, proxyEndpoint), 5*time.Minute), context.DeadlineExceeded)
+	})
+}
+
+func TestInvalidTransferBehindAProxyIsSentOnlyToAMajority(t *testing.T) {
+	runOnOneThread(t, func(t *testing.T) {
+		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeRefusing, modeRefusing, modeRefusing}}
+		pool, answers := network.openPool(t, proxyEndpoint), make(chan client.Answer, 1)
+		time.Sleep(time.Minute)
+		require.NoError(t, pool.Submit(client.Transfer{}, "", func(answer client.Answer) { answers <- answer }))
+		answer := <-answers
+		require.True(t, client.HasCode(answer.Err, client.CodeBadSignature))
+		require.Equal(t, 3, answer.Attempts)
+	})
 }
 
 func TestUntrustedNodesBehindAStoppedProxyAreNoDenial(t *testing.T) {

@@ -211,12 +211,15 @@ func (s *segmentedStream) receiveLines(response *segmentResponse, events []Strea
 			return fmt.Errorf("node %s has the genesis hash %s and epoch %d, expected %s and %d", first.Node, first.GenesisHash, first.Epoch, s.first.GenesisHash, s.first.Epoch)
 		}
 		response.nodeName, response.startedAt = first.Node, now
+		s.pool.mutex.Lock()
+		s.node.recordProxiedNode(first.Node)
+		s.pool.mutex.Unlock()
 	}
 	for index := range events {
 		switch event := &events[index]; {
 		case event.Result != nil:
 			response.position = cmp.Or(event.Position, response.position)
-			event.Index, event.Position = response.precedingCount+event.Index, response.position
+			event.Index, event.Position, event.Node = response.precedingCount+event.Index, response.position, response.nodeName
 			if response.answerCount++; event.Result.IsFinal() && !event.Result.AlreadyKnown && event.Result.WinnerID == "" {
 				s.decidedAt[response.nodeName], s.lastDecidedAt = now, now
 			}

@@ -11,13 +11,13 @@ transfer invalid. `ErrAccessDenied` needed a denial from every endpoint, which a
 **Fix.** A learned node counts only once it has responded, or during its first dial after the `Pool`'s first search. `ErrAccessDenied` needs denials from more than
 half of the counted nodes, and no other response from the rest.
 
-That alone would let one faulty node behind a proxy decide. So a proxy's refusal counts only once it has come 16 times, for a transfer and for a token. Any correct node
-among those requests would have taken it. This also applies with `FixedEndpoints`, where one refusal used to be enough. An `*Error` still needs every send to be refused.
+That alone would let one faulty node behind a proxy decide. So a proxy's refusal of a token counts only once it has come 16 times in a row. Its refusal of a transfer must come from most of the nodes that answered
+its last 16 to 64 requests. This also applies with `FixedEndpoints`, where one refusal used to be enough. An `*Error` still needs every send to be refused.
 
-**Rejected.** A majority of the nodes that the proxy has shown: a new `Pool` has seen only one. A majority of the listed nodes: a proxy may lead to few of them.
+**Rejected.** 16 refusals of a transfer, which was the first fix. A second tester got them from two nodes of release 4 while the other three answered 503, and 500 forgeries a second delayed valid transfers by 3.6 s. A majority of the listed nodes: a proxy may lead to few of them.
 
-**Cost.** Behind a proxy, an invalid transfer takes 16 sends instead of 1, and the first `ErrAccessDenied` takes 16 connections, which is several seconds. If a node behind it is paused
+**Cost.** Behind a proxy, an invalid transfer takes one send for each node of that majority instead of 1, and the first `ErrAccessDenied` takes 16 connections, which is several seconds. If a node behind it is paused
 or stalled, one of those sends is usually abandoned, and the error is then `ErrOutcomeUnknown`. A `Pool` that has only ever reached one node, as through a TCP load balancer, believes that node.
 
-**Tests.** `TestPoolWhoseOnlyRouteIsAProxyReportsRefusals` and `TestOnlyAMajorityFailsATransferWhileNodesAreDown` fail without the fix. `TestMinorityBehindAProxyFailsNoTransfer`
+**Tests.** `TestPoolWhoseOnlyRouteIsAProxyReportsRefusals` and `TestOnlyAMajorityFailsATransferWhileNodesAreDown` fail without the fix. `TestMinorityBehindAProxyFailsNoTransfer`, `…ThatTheOthersDefer`, `TestInvalidTransferBehindAProxyIsSentOnlyToAMajority`
 and `TestUntrustedNodesBehindAStoppedProxyAreNoDenial` keep it from reporting too much. With real nodes and nginx, both errors now arrive.
