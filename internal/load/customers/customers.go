@@ -41,8 +41,8 @@ var ErrEncoding = errors.New("the text is not UTF-8")
 var (
 	// roundedNumberPattern matches what a spreadsheet leaves of a long account number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
-	// lostNamePattern matches the result of a failed formula, and a name of which a code page has no character.
-	lostNamePattern   = regexp.MustCompile(`^(#(N/A|NV|NULL!|DIV/0!|VALUE!|WERT!|REF!|BEZUG!|NAME\?|NUM!|ERROR!)|\?[? ]*\?)$`)
+	// lostNamePattern matches the result of a failed formula or a narrow column, and a name of which a code page has no character.
+	lostNamePattern   = regexp.MustCompile(`^(#(N/A|NV|[A-Z/0]+!|NAME\?|##+)|\?[? .,-]*\?[ .]*)$`)
 	addressPattern    = regexp.MustCompile(`^0[xX][0-9a-fA-F]{40}$`)
 	paddedBankPattern = regexp.MustCompile(`^0+(\d+/[0-9A-F]{9})$`)
 )

@@ -95,7 +95,9 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
 // headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000.
-var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|\p{Sc}(K|MM?|BN)|(thousand|million|billion)s?|tsd|mio|mrd|000s?)($|[\W_])`)
+var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tsd|mio|mrd|000s?)($|[\W_])`)
+
+var headerCentsPattern = regexp.MustCompile(`(?i)(^|[\W_])(cents|pence)($|[\W_])`)
 
 // readHeaderCurrency returns the ISO 4217 code or else the symbol in the header of amountColumn, as in "Amount (€)".
 // A multiplier is an error. So is a symbol such as ¢, unless isScaled.
@@ -104,14 +106,14 @@ func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) 
 	switch match, label := headerCodePattern.FindStringSubmatch(header), headerSymbolPattern.FindString(header); {
 	case headerMultiplierPattern.MatchString(header):
 		err = table.WrapError(amountColumn, errors.New("the header names a multiplier; convert the amounts, and remove it from the header"))
+	case !isScaled && (strings.ContainsAny(label, "¢￠") && label != "GH¢" || headerCentsPattern.MatchString(header)): // GH¢ is the Ghanaian cedi.
+		err = table.WrapError(amountColumn, errors.New("the header names a minor unit; convert the amounts, or import an export with --scale 2"))
 	case match != nil && slices.Contains(minorUnitCodes, match[1]):
 		code = match[1]
 	case match != nil && isCurrencyCode(match[1]):
 		code = strings.ToUpper(match[1])
 	case label != "" && isCurrencyLabel(label):
 		symbol = label
-	case strings.ContainsAny(label, "¢￠") && label != "GH¢" && !isScaled: // That is the Ghanaian cedi.
-		err = table.WrapError(amountColumn, errors.New("the header names a minor unit; convert the amounts, or import an export with --scale 2"))
 	}
 	return code, symbol, err
 }

@@ -108,6 +108,8 @@ func TestUncertainValuesAreRefused(t *testing.T) {
 		"from;to;amount\na;b;1,5 MIO\n":                                         "multiplier",
 		"from,to,amount\na,b,50 CTS\n":                                          "minor unit",
 		"from,to,amount\n??,b,5\n":                                              "replaced this name",
+		"from,to,amount\na,????-???,5\n":                                        "replaced this name",
+		"from,to,amount\na,#SPILL!,5\n":                                         "replaced this name",
 		"from,to,amount\na,#N/A,5\n":                                            "replaced this name",
 		"from,to,amount\na,b,50¢\n":                                             "minor unit",
 		"from,to,amount\n4.00123E+11,b,5.00\n":                                  "rounded this account number",
@@ -275,6 +277,8 @@ func TestCentsInTheAmountHeaderNeedAScale(t *testing.T) {
 	const contents = "from,to,Amount (¢)\na,b,1000\n"
 	_, _, err := importExport(t, contents, ImportOptions{})
 	require.ErrorContains(t, err, "--scale")
+	_, _, err = importExport(t, "from,to,amount_cents\na,b,1000\n", ImportOptions{AmountColumn: "amount_cents"})
+	require.ErrorContains(t, err, "--scale")
 	trace, _, err := importExport(t, contents, ImportOptions{Scale: new(2)})
 	require.NoError(t, err)
 	require.Contains(t, trace, ",1000,")
@@ -381,7 +385,7 @@ func TestOutputCannotReplaceTheMapping(t *testing.T) {
 
 func TestHeaderWithAMultiplierIsRefused(t *testing.T) {
 	for header, isRefused := range map[string]bool{
-		"Amount (T€)": true, "amount ($M)": true, "Betrag in TEUR": true, "amount_thousands": true, "Amount ('000)": true,
+		"Amount (T€)": true, "amount ($M)": true, "Betrag in TEUR": true, "amount_thousands": true, "Amount ('000)": true, "Amount (EURm)": true, "Amount (€ m)": true,
 		"Amount (€)": false, "AMT$": false, "Amount (MX$)": false, "amount_2000": false, "net_eur": false,
 	} {
 		_, _, err := importExport(t, "from,to,"+header+"\na,b,5\n", ImportOptions{AmountColumn: header})
