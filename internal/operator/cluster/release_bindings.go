@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
@@ -33,7 +34,13 @@ func checkReleaseBindings(ctx context.Context, network *apply.Executor, nodes []
 	if err != nil {
 		return err
 	}
-	return current.Releases.CheckNodes(describeHostsOfNodes(ctx, network, current, nodes), nodes, release)
+	descriptions := describeHostsOfNodes(ctx, network, current, nodes)
+	if slices.ContainsFunc(nodes, func(node inventory.NodeStatus) bool {
+		return release == "" && node.PID == 0 && slices.Contains(descriptions[node.Host].EarlierReleases, node.Release)
+	}) { // Only the other hosts have seen the blocks that a stopped node has missed.
+		descriptions, _ = observe.DescribeHosts(ctx, network.GroupAllHosts(current))
+	}
+	return current.Releases.CheckNodes(descriptions, nodes, release)
 }
 
 // describeHostsOfNodes omits the hosts that do not answer, on which no node starts.

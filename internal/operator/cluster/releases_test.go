@@ -17,6 +17,8 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage"
 )
 
 // writeMockBinary returns the path of a copy of the mock validator, with suffix appended to its contents.
@@ -61,6 +63,30 @@ func TestReleaseNameMeansOneBinaryOnAllHosts(t *testing.T) {
 	require.Empty(t, findNames(t, network, func(status inventory.NodeStatus) bool {
 		return status.Release == "v2" && status.Host == agents[0].address
 	}))
+}
+
+// A copy of the mock does not say that it reads receiver keys, like release 4.
+func TestStoppedNodeOnItsOwnHostStartsNoReleaseThatCannotReadTheChain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	agents := []*testAgent{startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})}
+	startOnAgents(t, network, 3, agents...)
+	for _, agent := range agents {
+		addAgentRelease(t, agent, "earlier", "")
+	}
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n2"), Release: "earlier", Force: true})
+	require.NoError(t, err)
+	_, err = Fault(t.Context(), network, FaultOptions{Action: host.Kill, Selector: selectNames("n2")})
+	require.NoError(t, err)
+	report, err := network.GetStatus(t.Context(), selectNames("n0"))
+	require.NoError(t, err)
+	require.NoError(t, new(storage.ReceiverKeyFlag).WriteIfNeeded(vfs.OS{}, filepath.Join(report.Nodes[0].DataDirectory, storage.LogDirectoryName), func() bool { return true }))
+
+	_, restartErr := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n2")})
+	_, startErr := Fault(t.Context(), network, FaultOptions{Action: host.Start, Selector: selectNames("n2")})
+	for _, err := range []error{restartErr, startErr} {
+		requireErrorText(t, err, "n2 needs --to-release")
+	}
 }
 
 func TestReleaseWithAnotherPeerProtocolDoesNotRunBesideOthers(t *testing.T) {

@@ -93,6 +93,8 @@ type Description struct {
 	UnmigratedNodes []string `json:"unmigrated_nodes,omitempty"`
 	// IncompatibleReleases cannot read a transfer with a receiver's key, which a node of the host has admitted or stored.
 	IncompatibleReleases []string `json:"incompatible_releases,omitempty"`
+	// EarlierReleases may be among another host's IncompatibleReleases.
+	EarlierReleases []string `json:"earlier_releases,omitempty"`
 	// KeepsRegistry is false for an agent of release 4.
 	KeepsRegistry bool `json:"keeps_registry,omitempty"`
 	// Policy and LastStop are nil for an agent of release 4.

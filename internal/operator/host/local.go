@@ -174,7 +174,7 @@ func (l *Local) Describe(context.Context) (Description, error) {
 	}
 	return Description{
 		ID: hostID, AgentVersion: GetProgramVersion().Version, Platform: GetProgramVersion().Platform, ReleaseKey: l.options.ReleaseKey,
-		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases, IncompatibleReleases: l.listIncompatibleReleases(releases),
+		Site: l.options.Site, LoadOnly: l.options.LoadOnly, Releases: releases, IncompatibleReleases: l.listIncompatibleReleases(releases), EarlierReleases: listEarlierReleases(releases),
 		GenesisHash: genesisHash, Settings: settings, UnmigratedNodes: l.listUnmigratedNodes(), KeepsRegistry: true, Policy: l.summarizePolicy(), LastStop: new(l.readLastStop()),
 		MemoryBytes: memory.GetTotalBytes(), HasAccounts: statefile.Exists(l.getPath(GenesisDirectoryName, chain.AccountsFileName)),
 	}, nil

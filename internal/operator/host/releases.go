@@ -285,6 +285,15 @@ func (l *Local) changeRelease(current *record, name string) error {
 	return nil
 }
 
+func listEarlierReleases(releases []Release) (names []string) {
+	for _, release := range releases {
+		if !release.ReadsReceiverKeys {
+			names = append(names, release.Name)
+		}
+	}
+	return names
+}
+
 // listIncompatibleReleases returns Description.IncompatibleReleases.
 func (l *Local) listIncompatibleReleases(releases []Release) (incompatible []string) {
 	hasReceiverKeys := sync.OnceValue(func() bool {

@@ -315,11 +315,11 @@ func (r *Rollout) CheckAgreement(current inventory.Inventory) error {
 	return nil
 }
 
-// checkCrashes fails if a node that the rollout has restarted, in any batch, has exited with an error since.
+// checkCrashes fails if an upgraded node that the rollout will not restart has exited with an error since a command started it.
 func (r *Rollout) checkCrashes(upgraded []inventory.NodeStatus) error {
 	for _, status := range upgraded {
-		if r.IsDone[status.Name] && status.LastCrash != "" && !r.Force {
-			return fmt.Errorf("%w: %s %s. If release %s is the cause, roll back with 'snownet restart --release %[4]s --to-release PREVIOUS'", ErrCrashed, status.Name, status.LastCrash, r.Release)
+		if !r.IsPending(status) && status.LastCrash != "" && !r.Force {
+			return fmt.Errorf("%w: %s %s. If release %s is the cause, roll back with 'snownet restart --release %[4]s --to-release PREVIOUS'. Otherwise run 'snownet restart %[2]s' first", ErrCrashed, status.Name, status.LastCrash, r.Release)
 		}
 	}
 	return nil

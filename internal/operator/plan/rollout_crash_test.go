@@ -13,7 +13,7 @@ func TestRolloutStopsForACrashInAnEarlierBatch(t *testing.T) {
 	status := inventory.NodeStatus{Node: inventory.Node{Name: "n0", State: inventory.Active}, PID: 1, Health: client.HealthServing, Release: "next", LastCrash: "exited: panic: planted"}
 	current := inventory.Inventory{Nodes: []inventory.NodeStatus{status}}
 	rollout := Rollout{RestartOptions: RestartOptions{Release: "next"}}
-	require.NoError(t, rollout.CheckAgreement(current))
+	require.ErrorIs(t, rollout.CheckAgreement(current), ErrCrashed, "an earlier command has moved it")
 	rollout.IsDone = map[string]bool{"n0": true}
 	require.ErrorIs(t, rollout.CheckAgreement(current), ErrCrashed)
 	rollout.IsRollback = true
