@@ -32,3 +32,6 @@ Most are by reading, and none has a test.
 - A safe remedy for a lost manifest needs each sender's range of nonces in `UnfinishedReplay`, and a way to close the unused ones. It is not built.
 - An upgrade does not stop for a node that the kernel kills for its memory. `drain` does not wait until a new archive node has indexed its store.
 - Seen once: a transfer took 4.8 s beside a partitioned minority, probably because a concurrent kill cost the quorum.
+- A node's record of a member can be outdated: if that member was rolled back to release 4 while the node could not hear of it, the node admits a transfer with a receiver's key.
+- After `--verify shared`, this release's `add` through an agent of release 4 writes that mode into `node.json`, with which a node of release 4 cannot start.
+- A hung disk, or a full pipe as standard error, still blocks a command inside a cleanup, such as that of a replay or a timed fault. With the directory's locks held, `fault --for` ends 58 s after a signal, and `audit --follow` 88 s.
