@@ -19,7 +19,7 @@ The guess that the demotions were omissions was wrong. All ten were for lateness
 **Fix.**
 
 - The rule covers waiting transfers too.
-- For an overdue transfer it also applies while blocks use nonces more than 4,096 below the account's next one, whatever their flags. The lead is then 256, and 8 more for each gap under 4,096.
+- For an overdue transfer it also applies while blocks use nonces more than 4,096 below the account's next one, whatever their flags, [if it has 256 gaps and a backlog is recent](bug-leased-range-refused-when-idle.md). The lead is then 256, and 8 more for each gap under 4,096.
 - A Pool keeps a refused transfer first in its account's queue, if that account has just had answers for lower nonces only. Before, the transfer waited for up to 16 s while later nonces got its sends.
   With only the validators' changes, the last 450,000 transfers therefore drained at 7,000/s on an idle network.
 

@@ -61,6 +61,7 @@ func TestLeadIsBoundedOnlyWhileAnAccountIsReordered(t *testing.T) {
 	const gapCount, nextNonce, farNonce = 3000, 6000, 1 << 40
 	h := newHolder(parttest.New(t, 9))
 	h.useGaps(t, 1, gapCount)
+	h.extendChain(t, chain.FlagBacklog)
 	h.acceptTransfers(t, *newTransfer(1, nextNonce-2))
 	require.NoError(t, h.Submit(newTransfer(1, farNonce), overdueAge), "the late nonce was near the next one")
 
@@ -75,10 +76,32 @@ func TestLeadIsBoundedOnlyWhileAnAccountIsReordered(t *testing.T) {
 	require.NoError(t, h.Submit(newTransfer(1, nextNonce+20_000), overdueAge), "no block has had a late nonce for 4 s")
 }
 
-// Each client has every second nonce, and the leader sends eight times as many. No block is full.
+// One worker pays from the first range, and another has begun the second. An overdue transfer then begins the third.
+func TestLeasedNonceRangesAreNoReordering(t *testing.T) {
+	const rangeSize = 100_000
+	for name, test := range map[string]struct {
+		oldGapCount      uint64
+		timeSinceBacklog time.Duration
+	}{
+		"few gaps just after a backlog":  {1, 0},
+		"many gaps long after a backlog": {ledger.MaxAccountGaps / 2, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHolder(parttest.New(t, 9))
+			h.useGaps(t, 1, test.oldGapCount)
+			h.extendChain(t, chain.FlagBacklog)
+			h.Now += test.timeSinceBacklog
+			h.acceptTransfers(t, *newTransfer(1, 2*test.oldGapCount), *newTransfer(1, rangeSize))
+			require.NoError(t, h.Submit(newTransfer(1, 2*rangeSize), overdueAge))
+		})
+	}
+}
+
+// Each client has every second nonce, and the leader sends eight times as many. No block after the first has a backlog.
 func TestClientsThatShareAnAccountStayAwayFromItsGapLimit(t *testing.T) {
 	const leaderCount, laggardCount, blockCount = 1024, 128, 30
 	h := newHolder(parttest.New(t, 9))
+	h.extendChain(t, chain.FlagBacklog)
 	leaderNonce, laggardNonce := uint64(1), uint64(0)
 	for range blockCount {
 		var transfers []chain.Transfer
