@@ -23,7 +23,6 @@ Most are by reading, and none has a test.
 - After a block that left a backlog, a failed proposer is detected only after 950 ms. With a slow backup, one simulated run of an unreleased variant took 6.7 s.
 - On a saturated machine, `status` can name a slow disk as a slow CPU.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
-- System seed 51411: an agent that is down between the stop and the start of a `churn` restart leaves the node stopped. `churn` counts the action as abandoned and exits with 0, and the test expects the node to run without `up`.
 - Two exemptions of the system test are wider than their causes: any node's restored image sets `hasCopiedData`, and an unused copy stays exempt after a failed `host remove`.
 - By reading, `add` and `restore` can refuse a network that fitted before they counted opened accounts.
 - TLS handshakes of the API have no CPU budget, and the check of a request's `position` or cursor at peers has no limit on concurrency. A simultaneous burst of look-ups from over 500 nodes still exceeds an archive's 1,024 streams.
@@ -35,3 +34,8 @@ Most are by reading, and none has a test.
 - A node's record of a member can be outdated: if that member was rolled back to release 4 while the node could not hear of it, the node admits a transfer with a receiver's key.
 - After `--verify shared`, this release's `add` through an agent of release 4 writes that mode into `node.json`, with which a node of release 4 cannot start.
 - A hung disk, or a full pipe as standard error, still blocks a command inside a cleanup, such as that of a replay or a timed fault. With the directory's locks held, `fault --for` ends 58 s after a signal, and `audit --follow` 88 s.
+- The fix of long overloads has not run on 2,000 validators, nor on 600 since the fix for leased ranges. With 256 or more gaps, an overdue first transfer of a range can get 429 until 34 s after the last backlog.
+- Seen once: 50,000/s just after `up` on 600 validators took up to 9.6 s ([the twelfth round](small-network-runs.md)).
+- Seen by a tester: an old quorum that an operator has falsely declared `--destroyed` confirms rivals while the survivors have new keys or cannot hear it.
+- A node that starts on a full disk keeps its key table on the heap, which took 340 MiB for 2,000,000 account changes.
+- A `pandas.NA` as a payout's key raises an error after it has taken a nonce. `up --to-release` first starts a stopped node on its old release. Three `churn` runs beside faults grew 10 nodes to 16.

@@ -67,7 +67,7 @@ Models that read the history named ten tests as weaker than their first versions
 
 | Test | Weakness | Now |
 | --- | --- | --- |
-| `CompareFlagsASlowdownOnly` | Simultaneous runs did not show that two successive ones, as users make them, compare as equal | Both: a simultaneous run must compare as equal, and a later one may only have [an inconclusive rise of CPU time](bugs/bug-compare-blames-slower-machine.md) |
+| `CompareFlagsASlowdownOnly` | Simultaneous runs did not show that two successive ones, as users make them, compare as equal | Both: a simultaneous run must compare as equal, and successive ones may only have [an inconclusive rise of CPU time](bugs/bug-compare-blames-slower-machine.md) |
 | `BackfillServesNoVersion1Outcome…` | It calls the second check itself, so nothing showed that a node does | `TestArchiveChecksTheVersion1BlocksThatItBackfillsLater` runs whole nodes |
 | `DownCancelsTheCommands…` | No command met the stop at its first request any more | `TestDownCancelsACommandThatHasNotObservedTheHost`, with ages that differ by an hour |
 | `DrainOfAllHolders…` | The drain only had to start a copy | It must also finish, both when repeated and within one command |

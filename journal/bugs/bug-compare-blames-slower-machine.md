@@ -16,4 +16,4 @@ That did not reach the factor of 1.86 of the failure, so its cause is inferred. 
 **Fix.** Each sample records the CPU time of `snownet run`, which sends and audits the same load in both runs. A rise of the nodes' CPU time is a regression only if it remains one after division by the rise of that control. Otherwise it is inconclusive, with status 3.
 It is not a pass, since a release can also give the control more work. A run of an earlier release has no control, and is judged as before.
 
-**Tests.** `TestCompareBlamesNoReleaseForASlowerMachine`. `TestCompareFlagsASlowdownOnly` applies its assertions to simultaneous runs, which share the machine's speed. A later run must agree too, except for an inconclusive rise of CPU time. A second model found the first version, without that run, less strict, and proposed this rule.
+**Tests.** `TestCompareBlamesNoReleaseForASlowerMachine`. `TestCompareFlagsASlowdownOnly` applies its assertions to simultaneous runs, which share the machine's speed. Two successive runs must agree too, except for an inconclusive rise of CPU time. Two other models found earlier versions less strict, and proposed this rule and these two runs.

@@ -100,7 +100,7 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	scenarioPath := filepath.Join(t.TempDir(), "steady.yaml")
 	const scenario = "network: {nodes: 3, sites: 3, site_rtt: [50ms]}\nload: {rate: 200, duration: 12s}\nlimits: {p99: 1s, max: 2s, conflict_p99: 1500ms, memory: 512MiB}\n"
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
-	baseline, repeated, slow, later := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	baseline, repeated, slow, earlier, later := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	rehearseRelease := func(outputDirectory, releasePath string) {
 		t.Run(filepath.Base(outputDirectory), func(t *testing.T) {
 			run, _ := runJSONCommand[report.Run](t, binaryPath, "run", scenarioPath, "--output", outputDirectory, "--release=default="+releasePath)
@@ -115,8 +115,9 @@ func TestCompareFlagsASlowdownOnly(t *testing.T) {
 	if comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, repeated); exitStatus != 0 {
 		t.Errorf("two runs of one release: exit status %d with %q, expected 0", exitStatus, comparison.Regressions)
 	}
+	rehearseRelease(earlier, binaryPath)
 	rehearseRelease(later, binaryPath)
-	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", baseline, later)
+	comparison, exitStatus := runJSONCommand[report.Comparison](t, binaryPath, "compare", earlier, later)
 	hasRise := slices.ContainsFunc(comparison.Rows, func(row report.ComparisonRow) bool {
 		return row.Finding == report.Regression || row.Finding == report.Inconclusive && row.Metric != report.CPU.Name
 	})
