@@ -184,6 +184,7 @@ func TestInvalidTransferBehindAProxyIsSentOnlyToAMajority(t *testing.T) {
 		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeRefusing, modeRefusing, modeRefusing}}
 		pool, answers := network.openPool(t, proxyEndpoint), make(chan client.Answer, 1)
 		time.Sleep(time.Minute)
+		require.Equal(t, 1, pool.GetStats().Connected)
 		require.NoError(t, pool.Submit(client.Transfer{}, "", func(answer client.Answer) { answers <- answer }))
 		answer := <-answers
 		require.True(t, client.HasCode(answer.Err, client.CodeBadSignature))

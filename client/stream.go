@@ -194,11 +194,13 @@ func (p *Pool) newClient(nodeURL string) *Client {
 	return New(nodeURL).WithHTTPClient(p.options.HTTPClient).WithTracker(p.options.Tracker)
 }
 
-// addStream puts s into use, unless its endpoint has a stream to the same node already.
+// addStream puts s into use, unless its endpoint has a stream to the same node already. A healthy one in segments
+// leads to every node behind its proxy.
 func (p *Pool) addStream(s *stream, first *StreamEvent, now time.Duration) {
 	if s.node.hasResponded, s.node.denialCount, s.node.deniesAccess = true, 0, false; s.node.stream == nil {
 		s.node.stream = s
-	} else if slices.ContainsFunc(p.streams, func(other *stream) bool { return other.nodeName == first.Node }) {
+	} else if existing := s.node.stream; existing.isSegmented && s.isSegmented && existing.isHealthy() ||
+		slices.ContainsFunc(p.streams, func(other *stream) bool { return other.nodeName == first.Node }) {
 		s.cancel(nil)
 		return
 	}
