@@ -110,13 +110,39 @@ func (t storedTree) chooseTip(ownEpoch uint32, keepID chain.Hash) (*storedBlock,
 	} else if slices.Contains(tips, t[keepID]) {
 		return t[keepID], nil
 	}
-	return nil, &BranchError{ConflictStored, collections.Map(tips, func(tip *storedBlock) Branch {
-		holder := "the surviving disks"
-		if tip.object != nil {
-			holder = tip.object.url
+	return nil, &BranchError{ConflictStored, collections.Map(tips, (*storedBlock).buildBranch)}
+}
+
+func (b *storedBlock) buildBranch() Branch {
+	holder := "the surviving disks"
+	if b.object != nil {
+		holder = b.object.url
+	}
+	return Branch{Head: b.Head, Holders: []string{holder}, CanBeKept: true}
+}
+
+// checkNoLaterEpochIsStored fails if one of objects ends above tip and outside t, in an epoch after that of tip and up to ownEpoch.
+// The chain of tip may then be one that the network has abandoned. Any keepID but that object's is a choice against it.
+func (t storedTree) checkNoLaterEpochIsStored(ctx context.Context, objects []*storedObject, tip *storedBlock, ownEpoch uint32, keepID chain.Hash) error {
+	for _, object := range slices.SortedStableFunc(slices.Values(objects), func(a, b *storedObject) int { return cmp.Compare(b.Heights.Last, a.Heights.Last) }) {
+		if tip.Epoch >= ownEpoch || object.Heights.Last <= tip.Height || t[object.BlockID] != nil {
+			continue
 		}
-		return Branch{Head: tip.Head, Holders: []string{holder}, CanBeKept: true}
-	})}
+		blocks, err := object.readBlocks(ctx)
+		if err != nil {
+			return err
+		}
+		if len(blocks) == 0 || blocks[len(blocks)-1].Epoch <= tip.Epoch || blocks[len(blocks)-1].Epoch > ownEpoch {
+			continue
+		} else if !keepID.IsZero() && keepID != object.BlockID {
+			return nil
+		}
+		return &BranchError{ConflictStored, []Branch{
+			{Head: ancestry.Head{Height: object.Heights.Last, BlockID: object.BlockID, Epoch: blocks[len(blocks)-1].Epoch}, Holders: []string{object.url}},
+			tip.buildBranch(),
+		}}
+	}
+	return nil
 }
 
 // copyStoredBranch verifies the blocks up to tip, and makes the disk of the node name accept them, which has the tree's root.
@@ -237,6 +263,9 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 		return false, err
 	}
 	tip, err := tree.chooseTip(epoch, r.options.Keep)
+	if err == nil {
+		err = tree.checkNoLaterEpochIsStored(ctx, objects, tip, epoch, r.options.Keep)
+	}
 	if err != nil || tip.parent == nil {
 		return false, err
 	}

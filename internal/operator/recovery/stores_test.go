@@ -82,6 +82,30 @@ func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
 	}
 }
 
+// The only disk has blocks 6 and 7, which epoch 9 has dropped. Only the store has that epoch.
+func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.runNode(0, 7)
+	state, changes := n.states[5].Clone(), ListEpochChanges(n.states[5], n.genesis.Validators[:1])
+	var later []chain.ExecutedBlock
+	for range 3 {
+		block, _ := state.Build(nil, chain.Header{Epoch: 9, Proposer: 1}, changes, nil)
+		executed, err := state.Apply(block)
+		require.NoError(t, err)
+		later, changes = append(later, executed), nil
+	}
+	objects, head := []*storedObject{newStoredObject(n.blocks[1:6]...), newStoredObject(later...)}, n.surveyNodes()[0].Head
+	tree, err := readStoredTree(t.Context(), objects, head)
+	require.NoError(t, err)
+	checkStores := func(ownEpoch uint32, keepID chain.Hash) error {
+		return tree.checkNoLaterEpochIsStored(t.Context(), objects, tree[head.BlockID], ownEpoch, keepID)
+	}
+	require.ErrorContains(t, checkStores(9, chain.Hash{}), "height 8, epoch 9, on file:///store (cannot be kept")
+	require.Error(t, checkStores(9, later[2].ID))
+	require.NoError(t, checkStores(9, head.BlockID))
+	require.NoError(t, checkStores(0, chain.Hash{}), "an epoch that the network does not know of is a clone's")
+}
+
 func TestBranchOfAnEndedEpochNeedsAChoice(t *testing.T) {
 	n := newTestNetwork(t, 9)
 	n.runNode(0, 5)

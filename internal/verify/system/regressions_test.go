@@ -141,3 +141,33 @@ func TestChurnFailsIfAnAbandonedActionLeavesItsNodeStopped(t *testing.T) {
 		w.requireCommand(w.operators[0], "up", "--timeout=30s")
 	}))
 }
+
+// A recovery drops a drained node's last blocks. Then every disk of the new epoch is lost, and only the store has its blocks.
+func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.archiveCount, l.storeCount, l.logSegmentBytes = 1, 1, 8<<10 }, func(w *world) {
+		w.resetEpisode(2)
+		defer w.exemptFromLatency()()
+		operator, archive := w.operators[0], w.listArchives()[0]
+		others := filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other != archive })
+		leaver := others[0]
+		wipeNodes := func(directories ...nodeDirectory) {
+			defer w.noteWipe(directories...)()
+			w.requireCommand(operator, append([]string{"fault", "wipe"}, listNames(directories)...)...)
+		}
+		w.continueEpisode()
+		w.requireCommand(operator, "fault", "kill", archive.name)
+		w.sleep(2 * time.Second)
+		w.requireCommand(operator, "drain", leaver.name)
+		wipeNodes(others[1:]...)
+		remount := w.unmount(leaver.machine, leaver.getDataPath())
+		w.recoverWithoutUnreadDisks(operator, nil)
+		remount()
+		w.sleep(time.Minute)
+		wipeNodes(w.listNodeDirectories()...)
+		if recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || !strings.Contains(recovery.getErrorText(), "store0 (cannot be kept") {
+			w.fail("P1", "%s has not named the stored branch: %s", recovery, recovery.getErrorText())
+		}
+		w.cancel()
+	}))
+}

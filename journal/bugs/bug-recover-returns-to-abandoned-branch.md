@@ -1,0 +1,13 @@
+# `recover` returned to an abandoned branch beside a store with the later epoch
+
+Found by the [system test](../system-test.md), in seed 71008.
+
+**Symptom.** A recovery had dropped blocks 201 to 210 of a drained node. Later every disk of the new epoch was lost. The next `recover` continued the drained node's branch without asking, and dropped 158 accepted blocks that the history store held.
+
+**Cause.** `recover` looked only for stored blocks that descend from the disks' head. A stored branch that forks below it was invisible.
+
+**Fix.** If the network knows a later epoch than that of the kept chain, `recover` also reads the stored objects above that chain. If one is of such an epoch, it refuses and lists both branches. `--keep` chooses the disks' branch.
+
+**Limits.** The stored branch cannot be kept while the disks hold the other one. One that ends at or below the disks' head is still missed, because finding it would read the whole store.
+
+**Tests.** `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped` and `TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch`.
