@@ -107,6 +107,6 @@ Large answers are faster because huma no longer scans their JSON a second time.
 ## What remains
 
 - 11 of the 38 cases exceed the cap, against 21 before. 4,000 busy connections alone hold about 110 MB, mostly buffers of net/http and stacks. With less room for the heap, the collector breaks the 2 s. Batches add up to 80 MB of results, and reached 326 MiB in one run.
-- The flood of batches took the slowest transfer to 2.0 to 2.5 s in three runs of five.
+- The flood of batches took the slowest transfer to 2.0 to 2.5 s in three runs of five. [It now takes](bugs/bug-batch-flood-delays-transfers.md) 0.7 to 1.6 s.
 - A node cannot tell clients apart. Beside 4,000 connections that ask for large pages or blocks, another reader of the same route mostly gets 429.
 - TLS handshakes have no budget, and were not measured.

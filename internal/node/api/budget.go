@@ -154,6 +154,17 @@ func (s *Server) encodeLargeRead(ctx context.Context, value any) (data json.RawM
 	return data, err
 }
 
+// runResultTurn calls work, which builds or encodes resultCount results, in a turn of the result budget unless they are few.
+// A block or a disconnect can end over a hundred batches at once.
+func (s *Server) runResultTurn(resultCount int, work func()) {
+	if resultCount <= maxTurnSize {
+		work()
+		return
+	}
+	_ = s.resultBudget.runTurn(context.Background(), work) // It fails only if its context ends.
+	runtime.Gosched()
+}
+
 // recordAdmission applies the errors of Backend.Submit to the connection's share of the budget: its
 // turns shrink while most of its transfers are repeats or refused.
 func (c *connection) recordAdmission(failures []error) {

@@ -41,6 +41,9 @@ const (
 	maxLookupWorkers = 512
 	// maxSmallChecks requests with a small body wait for turns at a time, so that thousands do not delay the streams.
 	maxSmallChecks = 64
+	// minBatchChecks batches of similar size take turns at a time, or one for each thread. Otherwise all uploads would
+	// complete their checks together, and overflow the pool.
+	minBatchChecks = 4
 
 	// maxTransferStreams is halved with a low limit on connections. A stream that has had no valid
 	// transfer to answer for minStreamIdleTime makes way for a new one.

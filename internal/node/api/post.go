@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"net/http"
 	"net/url"
 	"slices"
@@ -43,13 +45,35 @@ func (s *Server) postTransfers(writer http.ResponseWriter, request *http.Request
 		// One error may be shared between requests, so the response is a copy.
 		response := *failure
 		response.Results = results
-		return response.setHeight(slices.MinFunc(results, func(a, b client.Result) int { return cmp.Compare(a.AcceptedHeight, b.AcceptedHeight) }).AcceptedHeight)
+		failure = s.convertError(response.setHeight(slices.MinFunc(results, func(a, b client.Result) int { return cmp.Compare(a.AcceptedHeight, b.AcceptedHeight) }).AcceptedHeight))
+		s.completeError(failure, writer.Header().Set)
+		u.writeResults(writer, failure.StatusCode, failure, len(results))
 	case isBatch:
-		writeJSON(writer, http.StatusOK, results)
+		u.writeResults(writer, http.StatusOK, results, len(results))
 	default:
 		writeJSON(writer, http.StatusOK, results[0])
 	}
 	return nil
+}
+
+// writeResults is writeJSON for a value with resultCount results.
+func (u *submitter) writeResults(writer http.ResponseWriter, statusCode int, value any, resultCount int) {
+	writer.Header().Set("Content-Type", jsonType)
+	writer.WriteHeader(statusCode)
+	runOnNewStack(func() {
+		var data []byte
+		u.server.runResultTurn(resultCount, func() { data, _ = json.Marshal(value) }) // Results and errors always encode.
+		select {
+		case <-u.evicted: // The waits for turns must not count against the client.
+			u.setEvictedWriteDeadline()
+		default:
+		}
+		_, _ = writer.Write(append(data, '\n')) // It fails only if the client has gone.
+	})
+}
+
+func (u *submitter) setEvictedWriteDeadline() {
+	_ = u.connection.SetWriteDeadline(time.Now().Add(evictedWriteTimeout)) // It fails only on a closed connection.
 }
 
 // parseDuration returns the query parameter name, or fallback if it is absent.
@@ -109,6 +133,13 @@ func (u *submitter) checkBody(body []byte, receivedAt time.Time) (waiters []*wai
 		u.invalidCount++
 		return nil, isBatch, err
 	}
+	if len(members) > maxTurnSize {
+		checks := u.server.batchChecks[bits.Len(uint(len(members)))]
+		if err := checks.Acquire(u.ctx, 1); err != nil {
+			return nil, isBatch, err
+		}
+		defer checks.Release(1)
+	}
 	for len(waiters) < len(members) {
 		checked, err := u.runCheck(func() []*waiter { return u.checkMembers(members, len(waiters), receivedAt) })
 		if err != nil {
@@ -136,7 +167,7 @@ func (u *submitter) reserveResults(count int) (err error) {
 	u.evicted = make(chan struct{})
 	u.resultSlot, err = u.server.batchResults.acquireWeighted(u.ctx, count, func() {
 		close(u.evicted)
-		_ = u.connection.SetWriteDeadline(time.Now().Add(evictedWriteTimeout)) // It fails only on a closed connection.
+		u.setEvictedWriteDeadline()
 	})
 	if err == nil {
 		u.resultSlot.setIdle(true)
@@ -184,12 +215,14 @@ func (u *submitter) collectResults(waiters []*waiter, wait time.Duration, isBatc
 	defer timer.Stop()
 	for isExpired := wait == 0; ; {
 		answers, moreDue := s.waiters.takeAnswers(u.target)
-		for _, w := range answers {
-			var cause *apiError
-			if results[w.index], cause = s.buildResult(w); cause != nil && (!isBatch || !cause.callsRequestInvalid()) {
-				failure = cmp.Or(failure, cause)
+		s.runResultTurn(len(answers), func() {
+			for _, w := range answers {
+				var cause *apiError
+				if results[w.index], cause = s.buildResult(w); cause != nil && (!isBatch || !cause.callsRequestInvalid()) {
+					failure = cmp.Or(failure, cause)
+				}
 			}
-		}
+		})
 		if !moreDue || (isExpired || failure != nil) && !slices.ContainsFunc(waiters, isLookupDue) {
 			s.addPendingResults(waiters, results)
 			return results, failure

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"net"
 	"net/http"
 	"runtime"
@@ -75,11 +76,14 @@ type Server struct {
 	// Every request waits for requestBudget, and every read with a small answer then for smallReadBudget.
 	// The cost of a read of the network grows with the roster, so it has its own budget.
 	requestBudget, smallReadBudget, networkBudget *checkBudget
+	resultBudget                                  *checkBudget
 	statusBudget                                  LookupBudget
 	largePages, smallChecks                       *semaphore.Weighted
 	lookupQueueCount                              atomic.Int64
 	streamTurnFactor                              int
 	counters                                      struct{ requests, errorResponses, submitted, refused, invalid atomic.Uint64 }
+	// batchChecks has a semaphore for each bit length of a batch's size, so that none waits for batches over twice its size.
+	batchChecks map[int]*semaphore.Weighted
 
 	connections, transferStreams, lookups, peerLookups, largeBodies, batchResults, accountPages *concurrencyLimit
 	statementReads, statementStreams, traceReads, metricReads                                   *concurrencyLimit
@@ -101,6 +105,7 @@ func NewServer(config Config) *Server {
 		waiters: newWaiterTable(maxWaiters), budget: newCheckBudget(runtime.GOMAXPROCS(0)), readBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		requestBudget: newCheckBudget(runtime.GOMAXPROCS(0)), smallReadBudget: newCheckBudget(runtime.GOMAXPROCS(0)), networkBudget: newCheckBudget(runtime.GOMAXPROCS(0)),
 		statusBudget: NewLookupBudget(runtime.GOMAXPROCS(0)), largePages: semaphore.NewWeighted(maxLargePages), smallChecks: semaphore.NewWeighted(maxSmallChecks),
+		resultBudget: newCheckBudget(runtime.GOMAXPROCS(0)), batchChecks: map[int]*semaphore.Weighted{},
 		traceReads:       newConcurrencyLimit("trace reads", maxTraceReads, minRequestIdleTime),
 		metricReads:      newConcurrencyLimit("metric reads", maxMetricReads, minRequestIdleTime),
 		transferStreams:  newConcurrencyLimit("transfer streams", min(maxTransferStreams, connectionLimit/2), minStreamIdleTime),
@@ -118,6 +123,9 @@ func NewServer(config Config) *Server {
 		accountPages:     newConcurrencyLimit("account pages", maxAccountPages, minRequestIdleTime),
 	}
 	s.transferStreams.sharesTime, s.streamTurnFactor = true, min(max(config.ThreadCount, 1), maxStreamTurnFactor)
+	for length := range bits.Len(maxBatchSize) + 1 {
+		s.batchChecks[length] = semaphore.NewWeighted(int64(max(minBatchChecks, runtime.GOMAXPROCS(0))))
+	}
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
