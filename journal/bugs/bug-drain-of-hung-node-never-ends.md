@@ -18,6 +18,9 @@ A silent node is retired like one that is cut off, with the worst assumed of wha
 head, so the chain must advance without it. It may have pending transfers, so it gets their 20 s. The checks on copies
 of history come before this wait, and retiring deletes nothing.
 
+The first version asked for one block without the node, at any time. A second tester paused a leaver and then stalled
+the chain, and the drain retired the spare that the chain needed. The head must now have advanced since the previous check.
+
 ## Cost
 
 None. The tester's case now ends with status 0.

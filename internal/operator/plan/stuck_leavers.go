@@ -21,7 +21,7 @@ const (
 // and since when the node has also been outside the roster.
 type leaverProgress struct {
 	height uint64
-	// silentHeight stands in for the height of a node that does not answer. It is the head's when that was first checked.
+	// silentHeight stands in for the height of a node that does not answer. It is the highest head of the earlier checks.
 	silentHeight                          uint64
 	advancedAt, behindSince, outsideSince time.Time
 }
@@ -45,11 +45,12 @@ func (l LeaverTracker) ShouldRetire(status inventory.NodeStatus, now time.Time, 
 	}
 	observed := observeNetwork()
 	headHeight, _ := observed.GetHead()
+	earlierHeight := cmp.Or(progress.silentHeight, headHeight)
 	if isSilent {
-		progress.silentHeight = cmp.Or(progress.silentHeight, headHeight)
+		progress.silentHeight = max(earlierHeight, headHeight)
 		l[status.Name] = progress
 	}
-	if headHeight <= progress.height || isSilent && headHeight <= progress.silentHeight {
+	if headHeight <= progress.height || isSilent && headHeight <= earlierHeight {
 		return false
 	}
 	isOutside := observed.IsMember != nil && !observed.IsMember[status.Name]

@@ -89,12 +89,13 @@ func TestSilentLeaverIsRetiredOnlyAfterItsEvictionFromAnAdvancingChain(t *testin
 	t.Parallel()
 	const retiredAt = stuckLeaverTimeout + time.Second + LeaverPendingTimeout
 	for name, testCase := range map[string]struct {
-		isMember, isStalled, isHostUnreachable, isIntermittent, expected bool
+		isMember, isStalled, stallsLater, isHostUnreachable, isIntermittent, expected bool
 	}{
 		"evicted":                {expected: true},
 		"answers intermittently": {isIntermittent: true, expected: true},
 		"in the roster":          {isMember: true},
 		"stalled chain":          {isStalled: true},
+		"chain stalls later":     {stallsLater: true},
 		"unreachable host":       {isHostUnreachable: true},
 	} {
 		tracker, startedAt := LeaverTracker{}, time.Now()
@@ -105,7 +106,9 @@ func TestSilentLeaverIsRetiredOnlyAfterItsEvictionFromAnAdvancingChain(t *testin
 				leaver.SetDetail(&client.Status{AcceptedHeight: 22, PendingTransfers: 1})
 			}
 			peer.Name, peer.AcceptedHeight, peer.Detail = "n0", 188, &client.Status{}
-			if !testCase.isStalled {
+			if testCase.stallsLater {
+				peer.AcceptedHeight += uint64(min(elapsed, retiredAt/2) / time.Second)
+			} else if !testCase.isStalled {
 				peer.AcceptedHeight += uint64(elapsed / time.Second)
 			}
 			observed := inventory.Inventory{IsMember: map[string]bool{"n0": true, "n4": testCase.isMember}}
