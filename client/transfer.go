@@ -2,7 +2,7 @@
 //
 // A [Signer] signs payments. A [Client] calls one node and never retries. A [Pool] submits
 // transfers to many nodes, and resends each one until some node gives its final answer. Sending a
-// transfer again is always safe: it moves money at most once and keeps its original outcome.
+// transfer again moves money at most once, and gets its original outcome unless the chain has been replaced.
 //
 // Signer, Client and Pool are safe for concurrent use. docs/api.md describes the protocol.
 package client

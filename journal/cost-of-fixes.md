@@ -63,3 +63,16 @@ So below the signature budget no cost shows.
 | Its peak memory, in MiB | 237, 238, 238 | 243, 242, 242 |
 
 So the latency is the same, for a third less CPU time.
+
+## After the fixes of overload, budgets and stalls
+
+`cba19644` and `c691961c` ran alternately on 32 idle cores, four times each: three emulated sites, 1,000,000 accounts, and 12 s of load on each of two networks. All 16 audits passed.
+
+| | Before | After |
+| --- | --- | --- |
+| 60 validators at 5,000/s: p99, in ms | 177, 147, 167, 167 | 167, 166, 167, 167 |
+| Their CPU seconds | 123, 77, 75, 74 | 75, 76, 76, 76 |
+| 24 validators at 25,000/s: p99 | 200, 206, 195, 198 | 198, 195, 181, 197 |
+| Their CPU seconds | 48, 52, 51, 50 | 50, 51, 52, 49 |
+
+No cost shows with cores to spare. On five shared cores, six runs each at 25,000/s had a median p99 of 333 ms before the fix of long overloads and 448 ms after it, with much noise. This run does not settle that.

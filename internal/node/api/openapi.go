@@ -87,7 +87,7 @@ func describePostTransfers(schemas huma.Registry) *huma.Operation {
 		Method: http.MethodPost, Path: "/v1/transfers", OperationID: "submitTransfers", Summary: "Submit one transfer or a batch.",
 		Description: "If one member of a batch is invalid, none is submitted, and the error has its index. " +
 			"If the node refuses or abandons some members, the 429 or 503 error has one result for each, and those that are pending may still take effect. " +
-			"Resubmission is always safe.",
+			"A resubmission never pays twice.",
 		Parameters:  []*huma.Param{describeQuery("wait", huma.TypeString, "How long to wait for the decisions, such as 2s or 500ms. At most 30s; the default is 0s."), describePosition()},
 		RequestBody: &huma.RequestBody{Required: true, Content: describeContent(jsonType, describeOneOrBatch(getSchema[client.Transfer](schemas)))},
 		Responses:   describeResponses(schemas, "One result, or one for each member of the batch, in order.", jsonType, describeOneOrBatch(getSchema[client.Result](schemas))),
