@@ -14,7 +14,7 @@ import (
 // peerReleaseCacheTime keeps each page of a statement from copying the address book.
 const peerReleaseCacheTime = time.Second
 
-// peerReleases is what the address book proves. If both fields are false, some member has no record, or a long silent one ran release 4.
+// peerReleases is what the address book shows. If both fields are false, the roster is unknown, or a long silent member ran release 4.
 type peerReleases struct{ hasRelease4Peer, isRosterUpgraded bool }
 
 // peerReleaseCache holds the last result of getPeerReleases.
@@ -57,7 +57,7 @@ func (n *Node) getPeerReleases() peerReleases {
 		staying = members.ListMembers(math.MaxUint64 - 1)
 	}
 	cache.checkedAt, cache.hasRoster = time.Now(), members != nil
-	cache.isRosterUpgraded = members != nil && areMembersUpgraded(staying, append(s.network.ListKnownPeers(), s.network.GetSelf()))
+	cache.isRosterUpgraded = members != nil && areMembersUpgraded(staying, s.network.ListKnownPeers())
 	cache.hasRelease4Peer = slices.ContainsFunc(s.network.ListPeers(), func(peer p2p.Peer) bool {
 		return peer.IsOfRelease4() && (time.Since(peer.LastHeard) < liveEndpointAge ||
 			slices.ContainsFunc(staying, func(member chain.Validator) bool { return member.ID == peer.ID }))
@@ -65,12 +65,13 @@ func (n *Node) getPeerReleases() peerReleases {
 	return cache.peerReleases
 }
 
-// areMembersUpgraded reports whether peers show a later release than 4 for each of members. It compares names,
-// since the record of a node's new key replaces that of its old one before the roster does.
+// areMembersUpgraded reports whether peers show release 4 for none of members. A member without a record counts as upgraded, since
+// package p2p stores and passes on a record of release 4 at once. It compares names, since the record of a node's new key
+// replaces that of its old one before the roster does.
 func areMembersUpgraded(members []chain.Validator, peers []p2p.Peer) bool {
-	isUpgraded := make(map[string]bool, len(peers))
+	isOfRelease4 := make(map[string]bool, len(peers))
 	for _, peer := range peers {
-		isUpgraded[peer.Name] = !peer.IsOfRelease4()
+		isOfRelease4[peer.Name] = peer.IsOfRelease4()
 	}
-	return !slices.ContainsFunc(members, func(member chain.Validator) bool { return !isUpgraded[member.Name] })
+	return !slices.ContainsFunc(members, func(member chain.Validator) bool { return isOfRelease4[member.Name] })
 }

@@ -129,7 +129,7 @@ func (d *driver) buildWorkers() []func(context.Context) error {
 	logWriter := &logWriter{queue: runner.queues.log, storage: n.storage, write: &n.health.logWrite, runner: runner, published: published, metrics: n.metrics}
 	verifier := &verifier{
 		queue: runner.queues.verifications, checker: blockChecker{verifier: n.verifier, cachesTransfers: parameters.Proposers > 1},
-		member: &n.groupMember, published: published, metrics: n.metrics,
+		member: &n.groupMember, published: published, metrics: n.metrics, flagReceiverKeys: n.storage.Log.FlagReceiverKeys,
 		confirmJob: func(job *verdict.Job) {
 			runner.step(func(e *engine.Engine, now time.Duration) { e.ConfirmJob(now, job) })
 		},

@@ -13,6 +13,8 @@ import (
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/transport/virtual"
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/protocol/engine"
+	"rowena.example/snownet/internal/protocol/message"
 	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/storage"
 )
@@ -32,23 +34,13 @@ func startWithOpenedAccount(t *testing.T, startedCount int) (*testNetwork, chain
 	return network, chain.Payment{From: 2, To: testAccountCount, Amount: 1, PublicKey: key}
 }
 
-func TestReceiverKeyIsAdmittedOnlyIfEveryMemberWasSeenUpgraded(t *testing.T) {
+func TestReceiverKeyIsAdmittedBesideAMemberWithoutARecord(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		network, payment := startWithOpenedAccount(t, 4)
-		first, last := network.nodes[0], network.nodes[4]
-		_, err := first.api.Submit(t.Context(), network.signPayment(payment), 0)
-		require.ErrorContains(t, err, "release 4")
-		require.False(t, first.node.HasRelease4Peer(), "cursors must keep their position")
-
-		network.startNodes(last)
-		first.expectResult(payment, client.StatusAccepted, 0)
-
-		// After this restart, only the peer files know the last member.
-		network.stopNodes(network.nodes...)
-		network.startNodes(network.nodes[:4]...)
-		require.False(t, first.node.MayHaveRelease4Peer())
-		payment.Nonce++
-		first.expectResult(payment, client.StatusAccepted, 0)
+		_, err := network.nodes[0].api.Submit(t.Context(), network.signPayment(payment), 0)
+		require.NoError(t, err)
+		network.nodes[0].expectResult(payment, client.StatusAccepted, 0)
+		require.False(t, network.nodes[0].node.HasRelease4Peer(), "cursors must keep their position")
 	})
 }
 
@@ -68,5 +60,21 @@ func TestReceiverKeyIsFlaggedBeforeItIsPending(t *testing.T) {
 			require.NoError(t, node.node.Submit([]api.Submission{{Transfer: network.signer.Sign(payment)}})[0])
 			require.True(t, storage.HasReceiverKeyFlag(vfs.OS{}, node.config.DataDirectory), node.config.Name)
 		}
+	})
+}
+
+func TestDelegatedReceiverKeyIsFlaggedBeforeItIsPending(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		network, payment := startWithOpenedAccount(t, 5)
+		batch := message.Transfers{IsDelegated: true, Transfers: []chain.Transfer{network.signer.Sign(payment)}, Ages: []time.Duration{0}}
+		receiver, sender := network.nodes[0], network.nodes[1].node.currentSession.Load().self.ID
+		network.stopNodes(network.nodes[1:]...) // No block can bring the transfer.
+		runner := receiver.node.currentDriver.Load().runner
+		runner.receiveMessage(p2p.Message{From: sender, Payload: batch.AppendEncoded(message.AppendHeader(nil, message.KindTransfers, 0), 0)})
+		receiver.waitForStatus("the transfer is pending", func(client.Status) (isPending bool) {
+			runner.inspect(func(e *engine.Engine, _ time.Duration) { isPending = e.IsPending(payment) })
+			return isPending
+		})
+		require.True(t, storage.HasReceiverKeyFlag(vfs.OS{}, receiver.config.DataDirectory))
 	})
 }

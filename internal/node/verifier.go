@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -11,6 +13,7 @@ import (
 	"rowena.example/snownet/internal/payments/verdict"
 	"rowena.example/snownet/internal/platform/clock"
 	"rowena.example/snownet/internal/platform/diagnostics"
+	"rowena.example/snownet/internal/storage"
 )
 
 // transferCacheSize transfers, about 1 MB, are as many as the undecided chain may hold.
@@ -24,6 +27,8 @@ type verifier struct {
 	published  *publishedHead
 	metrics    *metricSet
 	confirmJob func(*verdict.Job)
+	// flagReceiverKeys writes the log's storage.ReceiverKeyFlag.
+	flagReceiverKeys func() error
 }
 
 func (w *verifier) run(ctx context.Context) error {
@@ -37,12 +42,32 @@ func (w *verifier) run(ctx context.Context) error {
 			}
 			w.metrics.verificationSeconds.Add(diagnostics.MeasureCPUTime(func() { job.Run(checker) }).Seconds())
 			if job = waiting.Finish(job, time.Since(startedAt)); job != nil {
+				if err := w.flagPeerTransfers(job); err != nil {
+					return err
+				}
 				w.confirmJob(job)
 			}
 		} else if waiting.Len() > 0 {
 			clock.Sleep(ctx, sharing.PollInterval)
 		} else {
 			waiting.Push(w.queue.waitForItems(ctx)...)
+		}
+	}
+	return nil
+}
+
+// flagPeerTransfers is Node.flagReceiverKeys for the transfers that a peer has forwarded or delegated, since that peer's
+// flag may be deleted while they are pending here. It cannot refuse them, so it ignores a full disk.
+func (w *verifier) flagPeerTransfers(job *verdict.Job) error {
+	if job.Block != nil {
+		return nil
+	}
+	for index := range job.Transfers {
+		if job.Transfers[index].HasReceiverKey() && !slices.Contains(job.InvalidIndexes, index) {
+			if err := w.flagReceiverKeys(); err != nil && !storage.IsDiskFull(err) {
+				return fmt.Errorf("record a peer's transfer with a receiver's key: %w", err)
+			}
+			break
 		}
 	}
 	return nil

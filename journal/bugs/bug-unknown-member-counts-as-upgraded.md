@@ -13,6 +13,6 @@ release 4 would drop their position and weaken the check of the chain, while the
 
 **Cost.** Such a transfer gets 503 while a member has no record: until gossip brings it, or the member starts or is evicted. A node that serves it copies the address book once more in a second.
 
-**What is left.** A record can be outdated, if the member was rolled back while this node could not hear of it.
+**Second fix.** That cost broke the 2 s promise without any release 4, so [a member without a record counts as upgraded again](bug-unknown-member-refuses-receiver-keys.md), and records of release 4 arrive sooner.
 
-**Test.** `TestReceiverKeyIsAdmittedOnlyIfEveryMemberWasSeenUpgraded` and `TestMemberWithARecordOfRelease4IsNotUpgraded`.
+**Test.** `TestMemberWithARecordOfRelease4IsNotUpgraded`, and those of the second fix.

@@ -20,7 +20,7 @@ type CursorBackend interface {
 	// HasRelease4Peer reports whether a live peer or a member of the roster was last seen on release 4, which
 	// would refuse a cursor with a position. It ignores peers that have been silent for long.
 	HasRelease4Peer() bool
-	// MayHaveRelease4Peer is also true unless every member of the roster was last seen on a later release, however long ago.
+	// MayHaveRelease4Peer is also true if the roster is unknown, or a member was last seen on release 4, however long ago.
 	MayHaveRelease4Peer() bool
 }
 

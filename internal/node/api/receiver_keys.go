@@ -47,7 +47,7 @@ func (d *memberDecoder) checkReceiverKey(payment chain.Payment) error {
 		}
 		if d.server.backend.MayHaveRelease4Peer() { // That one may admit the transfer, so no refusal is final.
 			return newError(http.StatusServiceUnavailable, client.CodeUnavailable,
-				"account %d was opened after a recovery or a restore, and cannot be paid safely while a validator runs release 4, or its release is unknown; retry with public_key after the upgrade", payment.To)
+				"account %d was opened after a recovery or a restore, and cannot be paid safely while a validator runs release 4; retry with public_key after the upgrade", payment.To)
 		}
 		cause = "was opened after a recovery or a restore, so a transfer to it needs public_key: the key with which the intended receiver's account was opened"
 	case openingKey.IsZero():
@@ -55,7 +55,7 @@ func (d *memberDecoder) checkReceiverKey(payment chain.Payment) error {
 	case payment.PublicKey != openingKey:
 	case d.server.backend.MayHaveRelease4Peer():
 		return newError(http.StatusServiceUnavailable, client.CodeUnavailable,
-			"a validator still runs release 4, which cannot execute a transfer with public_key, or this node does not know its release yet; retry after the upgrade")
+			"a validator still runs release 4, which cannot execute a transfer with public_key, or this node has not caught up yet; retry after the upgrade")
 	default:
 		return nil
 	}

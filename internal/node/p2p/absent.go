@@ -79,6 +79,25 @@ func (b *addressBook) addSilentMembers(now time.Duration) {
 	}
 }
 
+// listSilentRelease4Members returns up to absentRecordsPerReply members whose records show release 4 and are not in the digest, as after
+// loadPeerFile. A node must know of one before it admits a transfer with a receiver's key. Without a roster, every peer counts as a member.
+func (b *addressBook) listSilentRelease4Members() (silent []*entry) {
+	for _, target := range b.entries[1:] {
+		if target.fingerprint != 0 || target.record == nil || !target.record.IsOfRelease4() || target.record.Version < target.route.version {
+			continue
+		}
+		if b.members != nil {
+			if slot, isFound := b.members.FindSlot(target.id); !isFound || b.members.GetMember(slot).Until != roster.NoEnd {
+				continue
+			}
+		}
+		if silent = append(silent, target); len(silent) == absentRecordsPerReply {
+			break
+		}
+	}
+	return silent
+}
+
 // appendAbsentRecords appends the records of random absent peers, as far as body has room.
 func (b *addressBook) appendAbsentRecords(now time.Duration, body []byte) []byte {
 	b.deleteEndedAbsences(now)

@@ -72,6 +72,8 @@ type addressBook struct {
 	revision uint64
 	// profileRevision increases whenever a record is added, or its Profile or Archive changes.
 	profileRevision uint64
+	// hasNewRelease4Peer says that a record shows release 4 for an ID that had none or a later one, until the peer file's writer is woken.
+	hasNewRelease4Peer bool
 	// duplicate is the latest received Peer with the node's own name and another address, until it has been checked.
 	duplicate Peer
 	// duplicateVersion is the version of its record.
@@ -217,6 +219,9 @@ func (b *addressBook) sampleEntry(sampleSize int, getScore func(*entry) time.Dur
 func (b *addressBook) setRecord(target *entry, replacement record) {
 	if target.record == nil || target.record.Profile != replacement.Profile || target.record.Archive != replacement.Archive {
 		b.profileRevision++
+	}
+	if target != b.self && replacement.IsOfRelease4() && (target.record == nil || !target.record.IsOfRelease4()) {
+		b.hasNewRelease4Peer = true
 	}
 	b.clearRecord(target)
 	target.record, b.byName[replacement.Name] = &replacement, target

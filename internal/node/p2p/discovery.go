@@ -77,7 +77,7 @@ func (n *Network) findRoute(peer chain.ValidatorID) route {
 	return n.gossip.book.findRoute(n.getTime(), peer)
 }
 
-// updateGossip runs change under the gossip mutex. It wakes runGossip if its deadline moved forward, and checkDuplicates if that has work.
+// updateGossip runs change under the gossip mutex. It wakes runGossip if its deadline moved forward, and checkDuplicates and maintainPeerFile if those have work.
 func (n *Network) updateGossip(change func(now time.Duration)) {
 	n.gossipMutex.Lock()
 	defer n.gossipMutex.Unlock()
@@ -88,6 +88,10 @@ func (n *Network) updateGossip(change func(now time.Duration)) {
 	}
 	if n.gossip.book.duplicate.Name != "" {
 		signalWakeup(n.duplicateWakeup)
+	}
+	if n.gossip.book.hasNewRelease4Peer {
+		n.gossip.book.hasNewRelease4Peer = false
+		signalWakeup(n.peerFileWakeup)
 	}
 }
 

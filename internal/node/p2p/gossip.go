@@ -257,7 +257,7 @@ func (g *gossiper) buildReply(now time.Duration, wallClock time.Time, request *g
 	if holder := g.book.byName[requester.Name]; holder != nil && *holder.record != requester {
 		entries = append(entries, holder)
 	}
-	entries = append(entries, g.book.findMissing(now, &request.digest, maxReplyRecords)...)
+	entries = slices.Concat(entries, g.book.listSilentRelease4Members(), g.book.findMissing(now, &request.digest, maxReplyRecords))
 
 	reply.body = binary.BigEndian.AppendUint64(nil, uint64(request.sentAt))
 	reply.body = binary.BigEndian.AppendUint64(reply.body, uint64(wallClock.UnixNano()))

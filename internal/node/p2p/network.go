@@ -104,6 +104,8 @@ type Network struct {
 	gossipWakeup chan struct{}
 	// duplicateWakeup signals that addressBook.duplicate is set.
 	duplicateWakeup chan struct{}
+	// peerFileWakeup signals that addressBook.hasNewRelease4Peer was set.
+	peerFileWakeup chan struct{}
 	// advertiser belongs to maintainAddresses.
 	advertiser                                         *advertiser
 	versionConflict, isolationCause, ipVersionConflict finding
@@ -180,7 +182,7 @@ func Listen(config Config) (*Network, error) {
 		config: config, id: self.ID, siteTag: computeSiteTag(self.Site), delays: delays, startedAt: time.Now(),
 		socket: socket, sender: datagramSender{batch: transport.NewBatch(maxPacketSize)},
 		gossip:       newGossiper(newAddressBook(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))),
-		gossipWakeup: make(chan struct{}, 1), duplicateWakeup: make(chan struct{}, 1), advertiser: advertiser,
+		gossipWakeup: make(chan struct{}, 1), duplicateWakeup: make(chan struct{}, 1), peerFileWakeup: make(chan struct{}, 1), advertiser: advertiser,
 		listener: listener,
 		attempts: attemptTable{capacity: descriptors.GetBudget().PeerHandshakes},
 		streams:  streamTable{byPeer: map[chain.ValidatorID][]*stream{}, capacity: descriptors.GetBudget().PeerStreams},

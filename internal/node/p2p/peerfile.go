@@ -72,16 +72,25 @@ func (n *Network) loadPeerFile() {
 			n.gossip.book.addAbsence(0, cached.ID, -time.Duration(absenceMs)*time.Millisecond)
 		}
 	}
+	n.gossip.book.hasNewRelease4Peer = false
 }
 
-// maintainPeerFile writes the address book after it has changed, and a last time at Close.
+// maintainPeerFile writes the address book after it has changed, and a last time at Close. A new peer of release 4
+// shortens the interval to minSaveInterval, since a node that has lost that record admits transfers that the peer cannot decode.
 func (n *Network) maintainPeerFile() {
 	if n.config.PeerFile == "" {
 		return
 	}
 	var savedRevision uint64
 	for interval, isRunning := n.firstSaveInterval, true; isRunning; {
-		isRunning = clock.Sleep(n.ctx, interval)
+		if clock.Sleep(n.ctx, minSaveInterval) {
+			select {
+			case <-time.After(interval - minSaveInterval):
+			case <-n.peerFileWakeup:
+			case <-n.ctx.Done():
+			}
+		}
+		isRunning = n.ctx.Err() == nil
 		var revision uint64
 		n.updateGossip(func(time.Duration) { revision = n.gossip.book.revision })
 		if revision == savedRevision {

@@ -211,9 +211,16 @@ func (f *Forwarder) requestVerification() {
 	}
 	isCollector := !f.isSoleProposer() && len(box.recent)+len(box.overdue) > 0
 	hasNotice := len(box.recent) > 0 && box.recent[0].notice != nil
-	if hasNotice || count >= minBatchSize || isCollector && f.step.AwaitDeadline(box.flushedAt+f.getSealInterval()) {
+	if hasNotice || count >= minBatchSize || f.hasDelegatedReceiverKey() || isCollector && f.step.AwaitDeadline(box.flushedAt+f.getSealInterval()) {
 		f.flushInbox(maxBatchSize)
 	}
+}
+
+// hasDelegatedReceiverKey reports whether the inbox has a delegated transfer that release 4 cannot decode. The driver records
+// that when it verifies one, which must not wait for a block: the chain may be stalled, and the delegating peer has exited.
+func (f *Forwarder) hasDelegatedReceiverKey() bool {
+	return f.delegation.unverifiedCount > 0 &&
+		slices.ContainsFunc(f.inbox.overdue, func(arrived arrival) bool { return arrived.isDelegated && arrived.HasReceiverKey() })
 }
 
 // ConfirmTransfers reports the indexes, in rising order, of the invalid signatures in the last

@@ -300,6 +300,29 @@ func TestUpAndRecoverRefuseRelease4AfterATransferWithAReceiverKey(t *testing.T) 
 	require.EqualValues(t, 7, n.getBalance(index))
 }
 
+func TestEvictedNodeOfRelease4ReturnsAfterATransferWithAReceiverKey(t *testing.T) {
+	const index = 10
+	n := newRelease4Network(t)
+	n.runCommand("up --nodes 5 --accounts %d --eviction-timeout 3s --depth 8", index) // No snapshot lets n4 skip the block.
+	_, key := n.generateKeyFile("customer.key")
+	n.runCommand("account open --from 0 --public-key %s", key)
+	n.runCommand("release add previous %s", n.programPath)
+	n.runCommand("restart n4 --to-release previous")
+	n.runCommand("fault partition n4")
+	n.runCommand("transfer --from 1 --to %d --to-key %s --amount 7 --timeout 170s", index, key)
+	var height uint64 // One of these nodes has answered the transfer.
+	for _, name := range []string{"n0", "n1", "n2", "n3"} {
+		height = max(height, n.getStatus(name).AcceptedHeight)
+	}
+	n.runCommand("fault heal")
+	n.waitForBlocks("n0", 8)
+	var violation error
+	if status := n.getStatus("n4"); status.AcceptedHeight < height {
+		violation = fmt.Errorf("n4 is at height %d, expected at least %d", status.AcceptedHeight, height)
+	}
+	knownissue.ExpectFailure(t, "evicted-release-4-node-stays-behind", violation)
+}
+
 func TestNetworkOfRelease4KeepsVerifyAllAndRollsBackFromShared(t *testing.T) {
 	n := newRelease4Network(t)
 	expectMode := func(mode string) {

@@ -1,0 +1,64 @@
+package p2p
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/transport/virtual"
+)
+
+const release4Build = 1
+
+func TestFirstReplyHasASilentMemberOfRelease4(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 3)
+	replier, member, wiped := s.nodes[0], s.nodes[1], s.nodes[2]
+	stored := *member.book.self.record
+	stored.Build = release4Build
+	for index := 10; index < 10+absentRecordsPerReply; index++ { // Departed peers must not displace the member.
+		departed := s.addNode(chain.ValidatorID(index), fmt.Sprintf("n%d", index), 1).book.self.record
+		departed.Build = release4Build
+		replier.mergeRecord(0, agedRecord{*departed, listExpiry})
+	}
+	replier.mergeRecord(0, agedRecord{stored, listExpiry}) // As in loadPeerFile.
+	s.publishRoster(s.nodes[:3])
+
+	request := incomingPacket{header: packetHeader{kind: kindGossipRequest, sender: wiped.book.self.id}, body: wiped.startRound(0)[0].body}
+	replies, err := replier.receiveGossip(0, time.Time{}, request)
+	require.NoError(t, err)
+	_, err = wiped.receiveGossip(0, time.Time{}, incomingPacket{header: packetHeader{kind: kindGossipReply, sender: replier.book.self.id}, body: replies[0].body})
+	require.NoError(t, err)
+	require.Contains(t, wiped.book.listRecords(0), agedRecord{stored, listExpiry})
+}
+
+func TestRollbackOfAPeerIsSavedAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // golang/go#78156
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(1)
+		config.Transport, config.ListenAddress = virtual.NewNetwork(0).NewHost(netip.MustParseAddr("192.0.2.1")), "192.0.2.1:7000"
+		config.PeerFile = filepath.Join(t.TempDir(), "peers")
+		node := startNode(t, config)
+		peer := newTestRecord(2, "n2", 1, 2)
+		for _, build := range []uint64{2, 4, 6, release4Build} { // Each write doubles the interval.
+			time.Sleep(maxSaveInterval + minSaveInterval/2)
+			peer.Version, peer.Build = peer.Version+1, build
+			node.updateGossip(func(now time.Duration) { node.gossip.mergeRecord(now, agedRecord{record: peer}) })
+		}
+		time.Sleep(minSaveInterval)
+		synctest.Wait()
+		data, err := os.ReadFile(config.PeerFile)
+		require.NoError(t, err)
+		records, err := parsePeerFile(data, config.GenesisHash)
+		require.NoError(t, err)
+		require.Equal(t, []record{peer}, records)
+	})
+}
