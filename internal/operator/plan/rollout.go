@@ -315,10 +315,10 @@ func (r *Rollout) CheckAgreement(current inventory.Inventory) error {
 	return nil
 }
 
-// checkCrashes fails if an upgraded node that the rollout will not restart has exited with an error since a command started it.
+// checkCrashes fails if an active upgraded node that the rollout will not restart has exited with an error since a command started it.
 func (r *Rollout) checkCrashes(upgraded []inventory.NodeStatus) error {
 	for _, status := range upgraded {
-		if !r.IsPending(status) && status.LastCrash != "" && !r.Force {
+		if status.State == inventory.Active && !r.IsPending(status) && status.LastCrash != "" && !r.Force {
 			return fmt.Errorf("%w: %s %s. If release %s is the cause, roll back with 'snownet restart --release %[4]s --to-release PREVIOUS'. Otherwise run 'snownet restart %[2]s' first", ErrCrashed, status.Name, status.LastCrash, r.Release)
 		}
 	}

@@ -16,6 +16,8 @@ func TestRolloutStopsForACrashInAnEarlierBatch(t *testing.T) {
 	require.ErrorIs(t, rollout.CheckAgreement(current), ErrCrashed, "an earlier command has moved it")
 	rollout.IsDone = map[string]bool{"n0": true}
 	require.ErrorIs(t, rollout.CheckAgreement(current), ErrCrashed)
-	rollout.IsRollback = true
+	current.Nodes[0].State = inventory.Drained
+	require.NoError(t, rollout.CheckAgreement(current))
+	current.Nodes[0].State, rollout.IsRollback = inventory.Active, true
 	require.NoError(t, rollout.CheckAgreement(current))
 }
