@@ -23,7 +23,6 @@ Most are by reading, and none has a test.
 - After a block that left a backlog, a failed proposer is detected only after 950 ms. With a slow backup, one simulated run of an unreleased variant took 6.7 s.
 - On a saturated machine, `status` can name a slow disk as a slow CPU.
 - By reading, `kept-stores` outlasts a refused removal of a store, and `--ordered` may miss a fee that depends on the sender. A viewer has no key, and believes any host's registry.
-- Two exemptions of the system test are wider than their causes: any node's restored image sets `hasCopiedData`, and an unused copy stays exempt after a failed `host remove`.
 - By reading, `add` and `restore` can refuse a network that fitted before they counted opened accounts.
 - TLS handshakes of the API have no CPU budget, and the check of a request's `position` or cursor at peers has no limit on concurrency. A simultaneous burst of look-ups from over 500 nodes still exceeds an archive's 1,024 streams.
 - State sync takes the newest epoch of any sampled summary without a proof, so a wrong encoding of summaries would keep a lagging node from catching up.
@@ -39,3 +38,8 @@ Most are by reading, and none has a test.
 - Seen by a tester: an old quorum that an operator has falsely declared `--destroyed` confirms rivals while the survivors have new keys or cannot hear it.
 - A node that starts on a full disk keeps its key table on the heap, which took 340 MiB for 2,000,000 account changes.
 - A `pandas.NA` as a payout's key raises an error after it has taken a nonce. `up --to-release` first starts a stopped node on its old release. Three `churn` runs beside faults grew 10 nodes to 16.
+- `go test -race` ended once with `ThreadSanitizer: CHECK failed` in a `synctest` bubble. See [flaky tests](flaky-tests.md).
+- In the simulator, a bootstrap node that had moved, and had heard from only one of 49 moved peers, took over 10 s to claim its name.
+- If a node's data directory is or holds a symbolic link, an agent's crash right after its removal still makes a repeated `host remove` [refuse](bugs/bug-interrupted-deletion-looks-unmounted.md) without `--force`.
+- The data-loss checker lets a log's block below the snapshot hide the removal of the last real copy. A stricter check has run only 185 seeds, and is not in use.
+- Seen once: `generate` failed during pauses of its agent that lasted 50 s. By reading, a call's progress does not reset the count of failed probes.

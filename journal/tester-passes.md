@@ -21,3 +21,10 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 5 | The signed registry, `down`, `restore` and replays | Four, of which the worst gave two chains after a host of release 4 had rebooted | Revocations on a full host, 14 ordered replays under fees, and 15 replays of release 4's kept nonces |
 | 5 | The data path after the work on speed, with a record of clients' requests | [A burst of look-ups collapsed](bugs/bug-lookup-burst-collapses.md) | 7.46 million answers and 803,000 entries of statements on up to 24 validators, under overload, faults and an upgrade from release 4 |
 | 6 | Account changes in files, the last fixes of `down` and of look-ups, and merged groups | Beside a paused archive, 7 of 200 look-ups that live peers could answer took 2.01 s | 87,000 account changes across an upgrade, kills, a restore and full disks |
+| 7 | The core, with a record of clients' requests | Four: [the key table trusted its disk](bugs/bug-key-table-trusts-disk.md) in two ways, and transfers with a receiver's key halted a chain beside release 4 [after a partition](bugs/bug-unknown-member-counts-as-upgraded.md) and [after a rollback](bugs/bug-rollback-misses-receiver-keys.md) | 656,000 submissions and 191,000 reads under about 1,000 faults on 5 to 25 nodes. Four runs of over ten minutes, and 50 disk faults |
+| 7 | Clients, SDKs, replays and verdicts | Nine, of which the worst [resumed a day before a lost one](bugs/bug-resume-precedes-lost-kept-nonces.md) | 97 replays with kills, 18 restores, and 6,188 payouts under 53 faults over TLS. nginx and Prometheus with TLS |
+| 7 | The operator's tools | Six, of which the worst [ran release 4 on a chain that it cannot read](bugs/bug-recover-moves-to-release-4.md) | 127 power losses during commands and 48 during upgrades, ten kinds of faulty release, and six restores on 12 hosts |
+| 8 | Proven epochs and claims, and the key table's cache | Long key histories stalled the chain. A start on a full disk exceeds the memory limit | 606,629 answers through kills, joins and disk faults. Nine returns of restored images and old quorums |
+| 8 | The fixes of the operator's tools and the clients | Five, of which the worst made a `Pool` [refuse a valid transfer](bugs/bug-pool-counts-unreachable-nodes.md) | 6,343 transfers through four nginx workers under six faults, and 13 interrupted deletions and resyncs |
+| 8 | Budgets and overload | Two regressions: 429 for a leased range of nonces on an idle network, and slow readers of blocks were cut off | 505,000 answers of an overload beside release 4. Audits, exports and backups together at 200 Mbit/s |
+| 8 | Receiver keys beside release 4, and timeouts | Five, of which the worst [retired a spare that the chain needed](bugs/bug-drain-of-hung-node-never-ends.md) | Mixed joins of 14 nodes, and three drains of paused archives |
