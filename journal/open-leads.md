@@ -43,3 +43,4 @@ Most are by reading, and none has a test.
 - If a node's data directory is or holds a symbolic link, an agent's crash right after its removal still makes a repeated `host remove` [refuse](bugs/bug-interrupted-deletion-looks-unmounted.md) without `--force`.
 - The data-loss checker lets a log's block below the snapshot hide the removal of the last real copy. A stricter check has run only 185 seeds, and is not in use.
 - Seen once: `generate` failed during pauses of its agent that lasted 50 s. By reading, a call's progress does not reset the count of failed probes.
+- A node acknowledges a delegated transfer with a receiver's key before it writes `receiver-keys`, and skips that file on a full disk.
