@@ -73,6 +73,12 @@ and the test's checks and calls of `status` between them about 45 s. The same re
 
 With the skip pointers, seeds 4102 to 4113 passed, four at a time on four shared cores, in 55 to 289 s.
 
+## A stricter check of last copies
+
+`listRemoved` takes any remaining copy for a survivor, even one in a log below its snapshot, whose later deletion it excuses. A version that does not was tried, and is not in the repository.
+Of 185 runs, with seeds from 5001, 5101 and 6001 and all but five with that version, only seed 6028 failed. That was an error of the new check: a returning snapshot had only changed the class of a log's blocks.
+With that case excused, the seed passed, and so did 4, 13 and 104. No run showed a loss.
+
 ## Planted bugs
 
 | Bug | Missed by | Caught by |

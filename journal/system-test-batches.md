@@ -18,11 +18,14 @@ The product changed between the batches. Since [the takeover fixes](takeovers-in
 
 ## After the speed work
 
+Three of 3,706 runs failed, and 1,582 of the runs had new seeds. None of 300 further runs with proposer faults failed. The product changed between the batches.
+
 | Seeds | Cause | State |
 | --- | --- | --- |
 | 51411 | [`churn` left a node stopped](bugs/bug-churn-leaves-node-stopped.md) | Fixed |
 | 60145 | [An interrupted deletion](bugs/bug-interrupted-deletion-looks-unmounted.md), and then [an error of the test](bugs/bug-system-test-repairs-superseded-archive.md) | Fixed, and corrected |
 | 70394 | [A dropped block counted as a copy](bugs/bug-system-test-counts-dropped-blocks.md) | Corrected |
+| 71008 | [`recover` returned to an abandoned branch](bugs/bug-recover-returns-to-abandoned-branch.md) | Fixed |
 
 A `+` marks the [stricter checks](weakened-tests.md#excuses-that-followed-a-failure) or a fix on top of that commit. A run with proposer faults has 24 of them.
 
@@ -48,6 +51,30 @@ A `+` marks the [stricter checks](weakened-tests.md#excuses-that-followed-a-fail
 | a1ed80b7+ | 101–200 | 100 |  | 0.52 s |
 | a1ed80b7+ | 80101–80175, proposer faults in layout 5,3,5,0,30, default verification | 75 |  | 0.94 s |
 | a1ed80b7+ | 70501–70600 | 100 |  | 0.79 s |
+| a1ed80b7+ | 201–300 | 100 |  | 0.62 s |
+| a1ed80b7+ | 70601–70700 | 100 |  | 0.56 s |
+| a1ed80b7+ | 301–400 | 100 |  | 0.64 s |
+| bd870c5e | 80201–80275, proposer faults in layout 5,1,5,5,10 | 75 |  | 0.74 s |
+| dd2304ba | 70701–70800, default verification | 100 |  | 0.51 s |
+| 2dbb1451 | 401–500 | 100 |  | 0.62 s |
+| 04609584 | 70801–70900 | 100 |  | 0.65 s |
+| 9dd553a7 | 501–600 | 100 |  | 0.85 s |
+| 23fab428 | 80301–80375, proposer faults in layout 4,3,7,1,30 | 75 |  | 1.06 s |
+| a2a046ec | 70901–71000 | 100 |  | 0.71 s |
+| 06a4066d | 601–700, default verification | 100 |  | 0.66 s |
+| 06a4066d | 9400–9411, 13 nodes, default verification | 12 |  | 0.13 s |
+| 06a4066d | 71001–71100 | 100 | 71008 | 0.65 s |
+| c691961c | 71101–71200 | 100 |  | 0.54 s |
+| c691961c+ | 60201–60242, only disk sequences | 42 |  | 0.53 s |
+| 811d29bd | 71201–71300, default verification | 100 |  | 0.57 s |
+| 92ca8a7e | 71301–71400 | 100 |  | 0.76 s |
+| 42ab7790 | 1–100 | 100 |  | 0.74 s |
+| 42ab7790 | 101–200 | 100 |  | 0.69 s |
+| 42ab7790 | 201–300 | 100 |  | 0.59 s |
+| 42ab7790 | 301–400 | 100 |  | 0.62 s |
+| 759866a2 | 401–500 | 100 |  | 0.59 s |
+| 0e0e7d64 | 501–600 | 100 |  | 0.88 s |
+| 65aae1a1 | 601–700, default verification | 100 |  | 0.67 s |
 
 ## On the main branch
 

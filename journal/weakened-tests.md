@@ -214,6 +214,7 @@ A model that had written none of these judged each against the fault model. [The
 | The episodes draw no clone | A gap, and no excuse. `TestCloneDoesNotTakeTheAddressOfARunningNode` is an ordinary test, and `return-replaced-host` starts a second process of a name | Unchanged |
 | Any restored directory justified `recover --keep` (977d53f0) | Wider than its cause | An archive node must have run on a copied history |
 | An unused copy was no node from the start of a `host remove` (a4176b62) | Wider than its cause | Only once the removal has deleted the copy that ran |
+| The data-loss test does not protect a log's blocks below its snapshot | Justified, since nothing counts those as copies. But the checker still lets one hide the removal of the last real copy, and then excuses its own deletion | Unchanged. [A stricter check](random-data-loss.md#a-stricter-check-of-last-copies) has run too few seeds |
 | A fork that stalls below the answered height need not give `chain_replaced` (398fff0d, 2be074af) | Justified, by reading. A restored quorum is beyond the fault model, and a node below a position's height cannot refute it. The test requires the stall, no confirmed answer, and the refutation at the node's own height | Unchanged |
 | The simulator's client resends through a productive node (f1e189c1) | Justified, by reading: `findOtherStream` has that rule, and the system test times the real `Pool`. Nothing times the Python and TypeScript clients beside nodes that cannot forward | Unchanged |
 | The family `verdicts` changes the build of repaired machines | Not justified: the stall that it avoids is within the fault model. It hides nothing only because `backed-forgery-beside-lost-key` has an expected failure | Unchanged. It must go when that bug is fixed |
