@@ -128,6 +128,8 @@ type NodeStatus struct {
 	StopCause StopCause `json:"-"`
 	// LastCrash is the reason of the last exit with an error since a command started the node, or "".
 	LastCrash string `json:"-"`
+	// MayHaveMissedDrain is set for a drained node whose host does not answer, so that its process may still run.
+	MayHaveMissedDrain bool `json:"-"`
 	// IsUnwritable means that the node's host can store no instruction for it. Only a drain finds that out.
 	IsUnwritable bool `json:"-"`
 	// InEarlierEpoch means that a recovery may have dropped the node's blocks. MarkEarlierEpochs sets it.

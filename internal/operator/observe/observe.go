@@ -239,7 +239,7 @@ func mergeHostReports(environment process.Environment, entries []spec.NodeEntry,
 		index := slices.IndexFunc(reports[entry.Host], func(report host.NodeStatus) bool { return report.Name == entry.Name })
 		switch err := failures[entry.Host]; {
 		case err != nil && entry.State == inventory.Drained:
-			status.Reason = string(inventory.Drained)
+			status.Reason, status.MayHaveMissedDrain = string(inventory.Drained), true
 		case err != nil:
 			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:

@@ -159,12 +159,18 @@ func (g quorumGuard) checkRoster(members []string) error {
 }
 
 // checkSpares applies checkRoster to a roster of two with each other node. That may be its spare, which
-// is a quorum with one member until its drain ends.
+// is a quorum with one member until its process ends.
 func (g quorumGuard) checkSpares(members []string) error {
 	if len(members) != 2 {
 		return nil
 	}
-	for _, node := range g.Filter(func(node inventory.NodeStatus) bool { return node.IsPresent() && !slices.Contains(members, node.Name) }) {
+	g.Nodes = slices.Clone(g.Nodes)
+	for index, node := range g.Nodes {
+		if slices.Contains(members, node.Name) || !node.IsPresent() && !node.MayHaveMissedDrain {
+			continue
+		} else if node.MayHaveMissedDrain {
+			g.Nodes[index].Health, g.Nodes[index].HostUnreachable = inventory.HealthUnreachable, true
+		}
 		if err := g.checkRoster(append(slices.Clip(members), node.Name)); err != nil {
 			return err
 		}

@@ -73,6 +73,10 @@ func TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare(t *testing.T) {
 	}
 	guard.destroyedNodes, guard.Nodes[2].State = nil, inventory.Drained
 	require.NoError(t, guard.checkPlan(plan), "the drain has ended")
+	guard.Nodes[2].Health, guard.Nodes[2].HostUnreachable, guard.Nodes[2].MayHaveMissedDrain = inventory.HealthStopped, false, true
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the drain has ended without the spare's host")
+	guard.destroyedNodes = []string{"n2"}
+	require.NoError(t, guard.checkPlan(plan))
 }
 
 func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
