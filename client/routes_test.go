@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 type nodeMode int
@@ -177,6 +179,22 @@ func TestMinorityBehindAProxyFailsNoTransferThatTheOthersDefer(t *testing.T) {
 		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable}}
 		require.ErrorIs(t, submitWithTimeout(t, network.openPool(t, proxyEndpoint), 5*time.Minute), context.DeadlineExceeded)
 	})
+}
+
+func TestMinorityBehindAProxyFailsNoTransferWhileOthersAreDown(t *testing.T) {
+	var violation error
+	runOnOneThread(t, func(t *testing.T) {
+		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable}}
+		pool := network.openPool(t, proxyEndpoint)
+		time.Sleep(time.Minute)
+		network.mutex.Lock()
+		network.chooseNode = func([]byte) int { network.requestCount++; return network.requestCount % 3 }
+		network.mutex.Unlock()
+		if err := submitWithTimeout(t, pool, 5*time.Minute); !errors.Is(err, context.DeadlineExceeded) {
+			violation = fmt.Errorf("two nodes of five ended the transfer: %w", err)
+		}
+	})
+	knownissue.ExpectFailure(t, "pool-forgets-proxied-nodes", violation)
 }
 
 func TestInvalidTransferBehindAProxyIsSentOnlyToAMajority(t *testing.T) {

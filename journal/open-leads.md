@@ -44,3 +44,4 @@ Most are by reading, and none has a test.
 - The data-loss checker lets a log's block below the snapshot hide the removal of the last real copy. A stricter check has run only 185 seeds, and is not in use.
 - Seen once: `generate` failed during pauses of its agent that lasted 50 s. By reading, a call's progress does not reset the count of failed probes.
 - A node acknowledges a delegated transfer with a receiver's key before it writes `receiver-keys`, and skips that file on a full disk.
+- The system test's `excuseUnreadHosts` excuses any host that `recover` names, even one whose agent never stopped. A refused `recover` may already have copied an abandoned branch to a wiped node.
