@@ -6,8 +6,11 @@ Found by the [system test](../system-test.md), in seed 71008.
 
 **Cause.** `recover` looked only for stored blocks that descend from the disks' head. A stored branch that forks below it was invisible.
 
-**Fix.** If the network knows a later epoch than that of the kept chain, `recover` also reads the stored objects above that chain. If one is of such an epoch, it refuses and lists both branches. `--keep` chooses the disks' branch.
+**Fix.** Without an intact quorum, `recover` also reads the stored objects above the kept chain. If one is of a later epoch, it refuses and lists both branches. `--keep` chooses the disks' branch.
+A first fix required that the network knew that epoch. A model that tested it lost the same blocks from a second directory, with one surviving host that had been off.
 
-**Limits.** The stored branch cannot be kept while the disks hold the other one. One that ends at or below the disks' head is still missed, because finding it would read the whole store.
+**Cost.** A clone that shares the store and has grown past the survivors now also needs `--keep`.
+
+**Limits.** The stored branch cannot be kept while the disks hold the other one. One that ends at or below the disks' head is still missed, because finding it would read the whole store: `recover-misses-short-stored-epoch`.
 
 **Tests.** `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped` and `TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch`.

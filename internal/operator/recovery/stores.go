@@ -121,18 +121,18 @@ func (b *storedBlock) buildBranch() Branch {
 	return Branch{Head: b.Head, Holders: []string{holder}, CanBeKept: true}
 }
 
-// checkNoLaterEpochIsStored fails if one of objects ends above tip and outside t, in an epoch after that of tip and up to ownEpoch.
-// The chain of tip may then be one that the network has abandoned. Any keepID but that object's is a choice against it.
-func (t storedTree) checkNoLaterEpochIsStored(ctx context.Context, objects []*storedObject, tip *storedBlock, ownEpoch uint32, keepID chain.Hash) error {
+// checkNoLaterEpochIsStored fails if one of objects ends above tip and outside t, in an epoch after that of tip. The network may
+// then have abandoned the chain of tip, even if no surviving host knows that epoch. Any keepID but that object's is a choice against it.
+func (t storedTree) checkNoLaterEpochIsStored(ctx context.Context, objects []*storedObject, tip *storedBlock, keepID chain.Hash) error {
 	for _, object := range slices.SortedStableFunc(slices.Values(objects), func(a, b *storedObject) int { return cmp.Compare(b.Heights.Last, a.Heights.Last) }) {
-		if tip.Epoch >= ownEpoch || object.Heights.Last <= tip.Height || t[object.BlockID] != nil {
+		if object.Heights.Last <= tip.Height || t[object.BlockID] != nil {
 			continue
 		}
 		blocks, err := object.readBlocks(ctx)
 		if err != nil {
 			return err
 		}
-		if len(blocks) == 0 || blocks[len(blocks)-1].Epoch <= tip.Epoch || blocks[len(blocks)-1].Epoch > ownEpoch {
+		if len(blocks) == 0 || blocks[len(blocks)-1].Epoch <= tip.Epoch {
 			continue
 		} else if !keepID.IsZero() && keepID != object.BlockID {
 			return nil
@@ -264,7 +264,7 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	}
 	tip, err := tree.chooseTip(epoch, r.options.Keep)
 	if err == nil {
-		err = tree.checkNoLaterEpochIsStored(ctx, objects, tip, epoch, r.options.Keep)
+		err = tree.checkNoLaterEpochIsStored(ctx, objects, tip, r.options.Keep)
 	}
 	if err != nil || tip.parent == nil {
 		return false, err

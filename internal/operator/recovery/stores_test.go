@@ -82,13 +82,14 @@ func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
 	}
 }
 
-// The only disk has blocks 6 and 7, which epoch 9 has dropped. Only the store has that epoch.
-func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
+// storeLaterEpoch gives the only disk blocks 6 and 7, which epoch 9 has dropped, and only the store blockCount blocks of that epoch.
+// No survivor knows of the epoch. It returns the heads of both branches, and the check of the store.
+func storeLaterEpoch(t *testing.T, blockCount int) (diskID, storedID chain.Hash, checkStores func(keepID chain.Hash) error) {
 	n := newTestNetwork(t, 7)
 	n.runNode(0, 7)
 	state, changes := n.states[5].Clone(), ListEpochChanges(n.states[5], n.genesis.Validators[:1])
 	var later []chain.ExecutedBlock
-	for range 3 {
+	for range blockCount {
 		block, _ := state.Build(nil, chain.Header{Epoch: 9, Proposer: 1}, changes, nil)
 		executed, err := state.Apply(block)
 		require.NoError(t, err)
@@ -97,13 +98,27 @@ func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
 	objects, head := []*storedObject{newStoredObject(n.blocks[1:6]...), newStoredObject(later...)}, n.surveyNodes()[0].Head
 	tree, err := readStoredTree(t.Context(), objects, head)
 	require.NoError(t, err)
-	checkStores := func(ownEpoch uint32, keepID chain.Hash) error {
-		return tree.checkNoLaterEpochIsStored(t.Context(), objects, tree[head.BlockID], ownEpoch, keepID)
+	return head.BlockID, later[blockCount-1].ID, func(keepID chain.Hash) error {
+		return tree.checkNoLaterEpochIsStored(t.Context(), objects, tree[head.BlockID], keepID)
 	}
-	require.ErrorContains(t, checkStores(9, chain.Hash{}), "height 8, epoch 9, on file:///store (cannot be kept")
-	require.Error(t, checkStores(9, later[2].ID))
-	require.NoError(t, checkStores(9, head.BlockID))
-	require.NoError(t, checkStores(0, chain.Hash{}), "an epoch that the network does not know of is a clone's")
+}
+
+func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
+	diskID, storedID, checkStores := storeLaterEpoch(t, 3)
+	require.ErrorContains(t, checkStores(chain.Hash{}), "height 8, epoch 9, on file:///store (cannot be kept")
+	require.Error(t, checkStores(storedID))
+	require.NoError(t, checkStores(diskID))
+}
+
+func TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch(t *testing.T) {
+	_, storedID, checkStores := storeLaterEpoch(t, 2)
+	var violation error
+	if err := checkStores(chain.Hash{}); err == nil {
+		violation = fmt.Errorf("the stored block %s is dropped without a refusal", storedID)
+	} else {
+		require.ErrorContains(t, err, storedID.String())
+	}
+	knownissue.ExpectFailure(t, "recover-misses-short-stored-epoch", violation)
 }
 
 func TestBranchOfAnEndedEpochNeedsAChoice(t *testing.T) {

@@ -419,8 +419,8 @@ func (w *world) checkHistoryIsServed(finished *command) {
 	}
 }
 
-// branchPattern matches the block ID and the epoch of each branch that a refused recovery lists.
-var branchPattern = regexp.MustCompile(`([0-9a-f]{64}) +height \d+, epoch (\d+)`)
+// branchPattern matches the block ID and the epoch of each branch that a refused recovery can keep.
+var branchPattern = regexp.MustCompile(`(?m)([0-9a-f]{64}) +height \d+, epoch (\d+)[^(\n]*$`)
 
 // removeSupersededData gives up each data directory without a record whose node has one on another host, if the refusal of a recovery names it.
 func (w *world) removeSupersededData(refusal string) {
