@@ -76,6 +76,8 @@ A `+` marks the [stricter checks](weakened-tests.md#excuses-that-followed-a-fail
 | 0e0e7d64 | 501–600 | 100 |  | 0.88 s |
 | 65aae1a1 | 601–700, default verification | 100 |  | 0.67 s |
 
+After the second fix of seed 71008's bug, the 244 seeds from 1 to 700 that have a history store passed again. The slowest transfer took 0.76 s.
+
 ## On the main branch
 
 Seeds 601 to 700, and every fifth from 40001 on, use the default verification.
