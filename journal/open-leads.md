@@ -45,3 +45,4 @@ Most are by reading, and none has a test.
 - Seen once: `generate` failed during pauses of its agent that lasted 50 s. By reading, a call's progress does not reset the count of failed probes.
 - A node acknowledges a delegated transfer with a receiver's key before it writes `receiver-keys`, and skips that file on a full disk.
 - The system test's `excuseUnreadHosts` excuses any host that `recover` names, even one whose agent never stopped. A refused `recover` may already have copied an abandoned branch to a wiped node.
+- `recover` cannot keep a longer stored branch of a later epoch while the disks hold its rival. The simulator's family `verdicts` still changes the build of repaired machines to avoid a known stall.
