@@ -30,7 +30,6 @@ Most are by reading, and none has a test.
 - A safe remedy for a lost manifest needs each sender's range of nonces in `UnfinishedReplay`, and a way to close the unused ones. It is not built.
 - An upgrade does not stop for a node that the kernel kills for its memory. `drain` does not wait until a new archive node has indexed its store.
 - Seen once: a transfer took 4.8 s beside a partitioned minority, probably because a concurrent kill cost the quorum.
-- A node's record of a member can be outdated: if that member was rolled back to release 4 while the node could not hear of it, the node admits a transfer with a receiver's key.
 - After `--verify shared`, this release's `add` through an agent of release 4 writes that mode into `node.json`, with which a node of release 4 cannot start.
 - A hung disk, or a full pipe as standard error, still blocks a command inside a cleanup, such as that of a replay or a timed fault. With the directory's locks held, `fault --for` ends 58 s after a signal, and `audit --follow` 88 s.
 - The fix of long overloads has not run on 2,000 validators, nor on 600 since the fix for leased ranges. With 256 or more gaps, an overdue first transfer of a range can get 429 until 34 s after the last backlog.
@@ -46,3 +45,5 @@ Most are by reading, and none has a test.
 - A node acknowledges a delegated transfer with a receiver's key before it writes `receiver-keys`, and skips that file on a full disk.
 - The system test's `excuseUnreadHosts` excuses any host that `recover` names, even one whose agent never stopped. A refused `recover` may already have copied an abandoned branch to a wiped node.
 - `recover` cannot keep a longer stored branch of a later epoch while the disks hold its rival. The simulator's family `verdicts` still changes the build of repaired machines to avoid a known stall.
+- Ten of 489,000 answers, from this release and from release 4, were `key_replaced` with an `accepted_height` that was too low, by one block where it was measured.
+- `TestLimitsTogetherFitTheMemoryCap` omits single block reads and the reads at peers. No test checks that a record of release 4 from the peer file causes the 503.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/transport/virtual"
 )
 
@@ -40,15 +41,16 @@ func TestFirstReplyHasASilentMemberOfRelease4(t *testing.T) {
 	require.Contains(t, wiped.book.listRecords(0), agedRecord{stored, listExpiry})
 }
 
-func TestRollbackOfAPeerIsSavedAtOnce(t *testing.T) {
+// saveLastBuild gives a peer each of builds in turn, and returns its record and the peer file's records minSaveInterval after the last.
+func saveLastBuild(t *testing.T, builds ...uint64) (peer record, records []record) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // golang/go#78156
 	synctest.Test(t, func(t *testing.T) {
 		config := newTestConfig(1)
 		config.Transport, config.ListenAddress = virtual.NewNetwork(0).NewHost(netip.MustParseAddr("192.0.2.1")), "192.0.2.1:7000"
 		config.PeerFile = filepath.Join(t.TempDir(), "peers")
 		node := startNode(t, config)
-		peer := newTestRecord(2, "n2", 1, 2)
-		for _, build := range []uint64{2, 4, 6, release4Build} { // Each write doubles the interval.
+		peer = newTestRecord(2, "n2", 1, 2)
+		for _, build := range builds { // Each write doubles the interval.
 			time.Sleep(maxSaveInterval + minSaveInterval/2)
 			peer.Version, peer.Build = peer.Version+1, build
 			node.updateGossip(func(now time.Duration) { node.gossip.mergeRecord(now, agedRecord{record: peer}) })
@@ -57,8 +59,21 @@ func TestRollbackOfAPeerIsSavedAtOnce(t *testing.T) {
 		synctest.Wait()
 		data, err := os.ReadFile(config.PeerFile)
 		require.NoError(t, err)
-		records, err := parsePeerFile(data, config.GenesisHash)
+		records, err = parsePeerFile(data, config.GenesisHash)
 		require.NoError(t, err)
-		require.Equal(t, []record{peer}, records)
 	})
+	return peer, records
+}
+
+func TestRollbackOfAPeerIsSavedAtOnce(t *testing.T) {
+	peer, records := saveLastBuild(t, 2, 4, 6, release4Build)
+	require.Equal(t, []record{peer}, records)
+}
+
+func TestUpgradeOfAPeerIsSavedAtOnce(t *testing.T) {
+	var violation error
+	if _, records := saveLastBuild(t, 2, 4, 6, release4Build, 8); records[0].IsOfRelease4() {
+		violation = fmt.Errorf("the peer file has build %d, expected 8", records[0].Build)
+	}
+	knownissue.ExpectFailure(t, "stale-release-4-record", violation)
 }
