@@ -9,8 +9,8 @@ so n0 and the spare n2 accepted a transfer. Both then fell silent, and n1's own 
 
 **Fix.** For a roster of two, the check also counts each other listed node as a possible spare. The same steps now end in a refusal that names n0 and n2.
 
-A tester then forked the chain with a drain that had ended while the spare's host was silent. So a drained node on a silent host counts too.
+A tester then forked the chain with a drain that had ended while the spare's host was silent. So a drained node on a silent host counts too. Another tester got the same fork after `host remove` of that host, so a removed node also counts.
 
-**Cost.** If one of two members and any other node are silent, `recover` needs `--destroyed` for one of them.
+**Cost.** If one of two members is silent, and any other node is silent or was removed, `recover` needs `--destroyed` for one of them.
 
 **Test.** `TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare`.

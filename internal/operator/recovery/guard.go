@@ -175,6 +175,15 @@ func (g quorumGuard) checkSpares(members []string) error {
 			return err
 		}
 	}
+	for _, indexes := range g.deletedNodes { // Their hosts may have been removed while they were silent.
+		for index := indexes.First; index <= indexes.Last; index++ {
+			if name := fmt.Sprint("n", index); !slices.Contains(members, name) {
+				if err := g.checkRoster(append(slices.Clip(members), name)); err != nil {
+					return err
+				}
+			}
+		}
+	}
 	return nil
 }
 

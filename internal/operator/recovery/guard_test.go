@@ -77,6 +77,10 @@ func TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare(t *testing.T) {
 	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the drain has ended without the spare's host")
 	guard.destroyedNodes = []string{"n2"}
 	require.NoError(t, guard.checkPlan(plan))
+	guard.destroyedNodes, guard.Nodes, guard.deletedNodes = nil, guard.Nodes[:2], guard.deletedNodes.Add("n2")
+	require.ErrorIs(t, guard.checkPlan(plan), inventory.ErrLiveQuorum, "the spare's host was removed")
+	guard.destroyedNodes = []string{"n1"}
+	require.NoError(t, guard.checkPlan(plan))
 }
 
 func TestNoEpochStartsBesideAnEpochThatNoReadableDiskHas(t *testing.T) {
