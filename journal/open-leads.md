@@ -47,3 +47,4 @@ Most are by reading, and none has a test.
 - `recover` cannot keep a longer stored branch of a later epoch while the disks hold its rival. The simulator's family `verdicts` still changes the build of repaired machines to avoid a known stall.
 - Ten of 489,000 answers, from this release and from release 4, were `key_replaced` with an `accepted_height` that was too low, by one block where it was measured.
 - `TestLimitsTogetherFitTheMemoryCap` omits single block reads and the reads at peers. No test checks that a record of release 4 from the peer file causes the 503.
+- `recover` lists only the highest stored later epoch, so a clone's can hide the network's own. The system test's `branchPattern` skips a branch that cannot be kept, without checking that the reference chain lacks it.

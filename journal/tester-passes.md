@@ -30,3 +30,4 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 8 | Receiver keys beside release 4, and timeouts | Five, of which the worst [retired a spare that the chain needed](bugs/bug-drain-of-hung-node-never-ends.md) | Mixed joins of 14 nodes, and three drains of paused archives |
 | 9 | The last fixes of `recover`, drains and rollouts | Three: [a fork beside a drained spare](bugs/bug-recover-ignores-spare.md), [a stored epoch that `recover` dropped](bugs/bug-recover-returns-to-abandoned-branch.md), and a drained canary that blocked upgrades | Seven ways to start release 4 on a chain that it cannot read |
 | 9 | The index of keys, the `Pool` behind a proxy, large blocks and receiver keys | Three that are now known issues: a `Pool` forgets stopped nodes, and a peer's release can be outdated in either direction | 489,000 answers up to the limit on keys, beside release 4. 32,555 transfers for 76 readers of blocks |
+| 10 | The fixes of pass 9 | Two: the same fork after `host remove`, and the same stored epoch after `--keep`. Their fixes have had no tester | Recoveries beside a clone's store, and after a restore |

@@ -8,6 +8,7 @@ Found by the [system test](../system-test.md), in seed 71008.
 
 **Fix.** Without an intact quorum, `recover` also reads the stored objects above the kept chain. If one is of a later epoch, it refuses and lists both branches. `--keep` chooses the disks' branch.
 A first fix required that the network knew that epoch. A model that tested it lost the same blocks from a second directory, with one surviving host that had been off.
+Another followed the `--keep` advice of a refusal that listed only two abandoned disks. Such a refusal now lists the stored epoch too (`TestRefusalOfSeveralBranchesListsAStoredLaterEpoch`).
 
 **Cost.** A clone that shares the store and has grown past the survivors now also needs `--keep`.
 

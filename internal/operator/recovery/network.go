@@ -189,7 +189,7 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 			break
 		}
 		if hasChanged, err := collectBlocks(); err != nil {
-			return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
+			return wrapBeforeEpoch(err)
 		} else if hasChanged {
 			if err := r.surveyBranch(ctx); err != nil {
 				return err
@@ -207,6 +207,10 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 		return fmt.Errorf("%w; %d disks could not be read, and the nodes stay stopped%s", planErr, len(r.report.Unreadable), advice)
 	}
 	return nil
+}
+
+func wrapBeforeEpoch(err error) error {
+	return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
 }
 
 // mayMissValidators reports whether validators may have joined that no disk knows of: the disks are no
@@ -230,7 +234,7 @@ func (r *recoverer) surveyBranch(ctx context.Context) (err error) {
 			hasCopied, err = completeBranch(ctx, r.disks, r.branch, r.nodes, r.drained)
 		}
 		if err != nil {
-			return fmt.Errorf("%w; no epoch was started, and the nodes stay stopped", err)
+			return wrapBeforeEpoch(err)
 		}
 		if !r.keep.BlockID.IsZero() {
 			r.keep = r.branch.Head

@@ -300,13 +300,13 @@ func (r *recoverer) confirmStoredBranch(ctx context.Context, tip *storedBlock) (
 func (r *recoverer) surveyKeptBranch(ctx context.Context) error {
 	surveyErr := r.surveyBranch(ctx)
 	refusal, isRefused := errors.AsType[*BranchError](surveyErr)
-	if !isRefused || refusal.Conflict != ConflictKeepUnknown {
+	if !isRefused {
 		return surveyErr
 	}
 	objects, err := r.listStoredObjects(ctx)
 	for _, branch := range refusal.Branches {
 		var tree storedTree
-		if err == nil && branch.CanBeKept {
+		if err == nil && branch.CanBeKept && refusal.Conflict == ConflictKeepUnknown {
 			tree, err = readStoredTree(ctx, objects, branch.Head)
 		}
 		if tree[r.options.Keep] != nil {
@@ -314,5 +314,21 @@ func (r *recoverer) surveyKeptBranch(ctx context.Context) error {
 			return r.surveyBranch(ctx)
 		}
 	}
-	return errors.Join(surveyErr, err)
+	if err == nil {
+		err = refusal.addStoredEpoch(ctx, objects)
+	}
+	return errors.Join(wrapBeforeEpoch(refusal), err)
+}
+
+// addStoredEpoch also lists a stored epoch that follows all of e's branches, since the next Options.Keep is a choice against it.
+func (e *BranchError) addStoredEpoch(ctx context.Context, objects []*storedObject) error {
+	var latest storedBlock
+	for _, branch := range e.Branches {
+		latest.Height, latest.Epoch = max(latest.Height, branch.Head.Height), max(latest.Epoch, branch.Head.Epoch)
+	}
+	err := storedTree{}.checkNoLaterEpochIsStored(ctx, objects, &latest, chain.Hash{})
+	if stored, isStored := errors.AsType[*BranchError](err); isStored {
+		e.Branches, err = append(e.Branches, stored.Branches[0]), nil
+	}
+	return err
 }

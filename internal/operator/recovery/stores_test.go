@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/platform/interval"
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/storage/history"
@@ -108,6 +109,19 @@ func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
 	require.ErrorContains(t, checkStores(chain.Hash{}), "height 8, epoch 9, on file:///store (cannot be kept")
 	require.Error(t, checkStores(storedID))
 	require.NoError(t, checkStores(diskID))
+}
+
+func TestRefusalOfSeveralBranchesListsAStoredLaterEpoch(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	state := n.states[5].Clone()
+	block, _ := state.Build(nil, chain.Header{Epoch: 9, Proposer: 1}, ListEpochChanges(state, n.genesis.Validators[:1]), nil)
+	executed, err := state.Apply(block)
+	require.NoError(t, err)
+	for diskEpoch, expectedCount := range map[uint32]int{8: 3, 9: 2} {
+		refusal := &BranchError{Branches: []Branch{{Head: ancestry.Head{Height: 5}}, {Head: ancestry.Head{Height: 4, Epoch: diskEpoch}}}}
+		require.NoError(t, refusal.addStoredEpoch(t.Context(), []*storedObject{newStoredObject(executed)}))
+		require.Len(t, refusal.Branches, expectedCount)
+	}
 }
 
 func TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch(t *testing.T) {
