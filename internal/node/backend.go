@@ -72,7 +72,22 @@ func (n *Node) Submit(submissions []api.Submission) []error {
 			results = append(results, slices.Repeat([]error{errNotCaughtUp}, len(batch))...)
 		}
 	}
+	d.waitForKeyRefusals(results)
 	return results
+}
+
+// waitForKeyRefusals returns once the published height has the blocks that justify each api.ErrKeyReplaced in results,
+// since the answer states that height. If the wait fails, its error replaces those results.
+func (d *driver) waitForKeyRefusals(results []error) {
+	if !slices.Contains(results, api.ErrKeyReplaced) {
+		return
+	}
+	err := d.readLedger(func(api.Ledger, uint64) {})
+	for index := range results {
+		if err != nil && errors.Is(results[index], api.ErrKeyReplaced) {
+			results[index] = err
+		}
+	}
 }
 
 // flagReceiverKeys ends the way back to release 4 before a transfer that it cannot decode is pending, and so can enter a block at any time.

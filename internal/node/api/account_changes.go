@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"sort"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
@@ -17,10 +18,16 @@ func describePayment(payment chain.Payment, openedAccount uint32) (described cli
 	return described, kind
 }
 
-// countAccounts returns the number of accounts at some height from State.AcceptedHeight on.
-func (s *Server) countAccounts() (int, error) {
-	decoder := s.newMemberDecoder()
-	return decoder.accountCount, decoder.err
+// countAccountsAt returns the number of accounts at an accepted height. The key table may have later blocks.
+func (s *Server) countAccountsAt(height uint64) (int, error) {
+	keys, err := s.backend.GetKeyTable()
+	if err != nil {
+		return 0, err
+	}
+	return s.genesis.AccountCount + sort.Search(keys.GetSummary().OpenedCount, func(index int) bool {
+		_, openingHeight := keys.GetOpening(uint32(s.genesis.AccountCount + index))
+		return openingHeight > height
+	}), nil
 }
 
 type accountChangesInput struct {

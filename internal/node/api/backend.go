@@ -45,7 +45,7 @@ type Backend interface {
 	// Submit adds transfers to the pool, and returns one error for each: nil, ErrAlreadyPending,
 	// ErrNonceSettled, ErrKeyReplaced, ErrPoolFull or ErrUnavailable. It does not keep the slice. After the first two,
 	// the node later calls Server.PublishDecisions or PublishKeyRefusal, or publishes a State without ServesReads. After
-	// any other, the submission must have no effect.
+	// any other, the submission must have no effect. ErrKeyReplaced follows a State at whose height the key is replaced.
 	Submit(submissions []Submission) []error
 	// CheckThrottle returns nothing, or for each submission the ErrPoolFull with which Submit would refuse it for now whatever its signature, or nil.
 	CheckThrottle(submissions []Submission) []error

@@ -91,11 +91,15 @@ func (s *Server) classifyError(err error) *apiError {
 	return newError(http.StatusInternalServerError, client.CodeInternal, "internal error; the node's log has the cause")
 }
 
-// completeError counts failure, and adds its accepted height and its Retry-After header. An error that
-// holds only up to some height has that one already.
+// hasOwnHeight reports whether a later block can make e wrong. Such an error gets its height with its verdict.
+func (e *apiError) hasOwnHeight() bool {
+	return e.Code == client.CodeNotFound || e.Code == client.CodeHeightNotReached || e.Code == client.CodeUnknownAccount || e.Code == client.CodeBadSignature
+}
+
+// completeError counts failure, and adds its Retry-After header, and the accepted height unless it has its own.
 func (s *Server) completeError(failure *apiError, setHeader func(name, value string)) {
 	s.counters.errorResponses.Add(1)
-	if failure.Code != client.CodeNotFound && failure.Code != client.CodeHeightNotReached && failure.Results == nil {
+	if !failure.hasOwnHeight() && failure.Results == nil {
 		failure.AcceptedHeight = s.getState().AcceptedHeight
 	}
 	if failure.isRetryable() {

@@ -55,7 +55,8 @@ type accountInput struct {
 }
 
 func (s *Server) checkAccountIndex(index uint64) error {
-	count, err := s.countAccounts()
+	decoder := s.newMemberDecoder()
+	count, err := decoder.accountCount, decoder.err
 	if err == nil && index >= uint64(count) {
 		failure := newError(http.StatusNotFound, client.CodeUnknownAccount, "account %d does not exist; the accounts are 0 to %d", index, count-1)
 		return s.deferIfUndecided(failure, uint32(min(index, chain.NewAccount)), 0)
@@ -130,7 +131,7 @@ func (s *Server) getSupply(_ context.Context, _ State, _ *ReadParameters) (clien
 }
 
 func (s *Server) getNetwork(_ context.Context, state State, _ *ReadParameters) (client.Network, error) {
-	accountCount, err := s.countAccounts()
+	accountCount, err := s.countAccountsAt(state.AcceptedHeight)
 	if err != nil {
 		return client.Network{}, err
 	}

@@ -59,5 +59,5 @@ func (d *memberDecoder) checkReceiverKey(payment chain.Payment) error {
 	default:
 		return nil
 	}
-	return newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount, "account %d %s", payment.To, cause)
+	return newError(http.StatusUnprocessableEntity, client.CodeUnknownAccount, "account %d %s", payment.To, cause).setHeight(d.server.getState().AcceptedHeight)
 }

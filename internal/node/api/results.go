@@ -23,6 +23,8 @@ func (s *Server) buildResult(w *waiter) (result client.Result, failure *apiError
 	case w.err != nil:
 		if failure = s.convertError(w.err); failure.isRetryable() {
 			s.counters.refused.Add(1)
+		} else if failure.hasOwnHeight() {
+			result.AcceptedHeight = failure.AcceptedHeight
 		}
 		result.Status, result.Reason, result.Message = client.StatusRefused, failure.Code, failure.Message
 	default:

@@ -81,6 +81,7 @@ func (s *Server) checkNewKey(change chain.Payment) error {
 // deferIfUndecided returns failure, unless a block that is not yet durable here gives account more than keyCount keys.
 // Another node may have told the client of that block.
 func (s *Server) deferIfUndecided(failure *apiError, account uint32, keyCount int) error {
+	failure.AcceptedHeight = s.getState().AcceptedHeight // It is read first, so the count includes every block up to it.
 	if account == math.MaxUint32 || s.backend.CountUndecidedKeys(account) <= keyCount {
 		return failure
 	}

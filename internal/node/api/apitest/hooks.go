@@ -8,6 +8,8 @@ const (
 	BeforeDescribePending Point = iota
 	AfterDescribePending
 	AfterLookup
+	AfterCountUndecidedKeys
+	BeforeGetKeyTable
 )
 
 // SetHook makes the node call hook, without holding a lock, the next time that it passes point.

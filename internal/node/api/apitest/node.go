@@ -219,10 +219,14 @@ func (n *Node) ReadLedger(read func(api.Ledger, uint64)) error {
 }
 
 // GetKeyTable implements api.Backend.
-func (n *Node) GetKeyTable() (*keytable.Table, error) { return n.network.state.Keys, nil }
+func (n *Node) GetKeyTable() (*keytable.Table, error) {
+	n.runHook(BeforeGetKeyTable)
+	return n.network.state.Keys, nil
+}
 
 // CountUndecidedKeys implements api.Backend. No block is ever undecided.
 func (n *Node) CountUndecidedKeys(account uint32) (count int) {
+	defer n.runHook(AfterCountUndecidedKeys)
 	n.update(func() { count = n.network.state.GetKeys(nil).CountKeys(account) })
 	return count
 }
