@@ -101,3 +101,9 @@ So 30,000/s hold for 3 minutes with 1,000,000 accounts, and miss by a tenth with
 The worst second's p99 was **1,046**, 726 and 789 ms. The miss was the first second of the first run, in which the generator lagged by up to 670 ms.
 
 The round used 361 core-hours.
+
+## Fourth round
+
+**Question.** The third round's faults ran on release 4, on a generated chain, with an archive that lost no unsynced write, and two of its audits left P2 `unchecked`. With the default `--verify shared` and the fixes since then,
+do 2,000 validators at 5,000/s lose or change an answer, or break P3, on a chain of 50,000,000 transfers that consensus has decided? One machine has neither 2,000 validators, nor real cuts, nor power losses.
+And does [the full network's overload](where-the-time-goes.md#after-the-changes) still halve its goodput, now that the gap limit is out of the way?
