@@ -48,8 +48,7 @@ type node struct {
 	// denialCount counts the denials of access since the last other response of a node. deniesAccess says that lastError is a conclusive one.
 	denialCount  int
 	deniesAccess bool
-	// proxiedNames has the node that answered each of the last segments, if the endpoint is a proxy.
-	proxiedNames []string
+	proxied      proxiedNodes
 	// isUnlisted says that the last list of endpoints from a serving node lacked this one.
 	isUnlisted bool
 	// If isDialing, runNode has been connecting since dialedAt.

@@ -24,6 +24,20 @@ type nodeIdentity struct{ genesisHash, nodeName string }
 // maxProxyRequests show the nodes behind it.
 const minProxyRequests, maxProxyRequests = 16, 64
 
+// proxyShrinkTimeout is how long a proxy must lead only to serving nodes, and to at most half as many as before, until the
+// others count as removed from it. It equals the silence after which the network evicts a member.
+const proxyShrinkTimeout = time.Minute
+
+// proxiedNodes is what a Pool knows of the nodes behind an endpoint that is a proxy.
+type proxiedNodes struct {
+	// recentNames has the node that answered each of the last maxProxyRequests requests.
+	recentNames []string
+	// maxCount is the greatest number of distinct nodes that recentNames has had, up to targetNodeCount.
+	maxCount int
+	// proxyShrinkTimeout runs from shrunkAt, when recentNames last had a majority of maxCount, or a node that answered was not serving.
+	shrunkAt time.Duration
+}
+
 // maxRecheckDelay bounds the time after which a node that has called a transfer invalid is asked again.
 const maxRecheckDelay = 10 * time.Second
 
@@ -47,7 +61,8 @@ func (p *Pool) recordInvalid(s *stream, proxiedName string, entry *submission, a
 		verdict.proxiedNames = append(verdict.proxiedNames, proxiedName)
 	}
 	verdict.recheckAt = now + time.Nanosecond // The next step resends it.
-	if verdict.isCounted = !s.isSegmented || s.node.isProxiedMajority(verdict.proxiedNames); verdict.isCounted {
+	verdict.isCounted = !s.isSegmented || s.node.proxied.isMajority(verdict.proxiedNames, now)
+	if verdict.isCounted || s.node.proxied.isUnanimous(verdict.proxiedNames) {
 		verdict.recheckAt = now + min(max(now-entry.createdAt, maxTimeout), maxRecheckDelay)
 	}
 	entry.invalidAt[s.nodeIdentity] = verdict
@@ -66,15 +81,23 @@ func (p *Pool) recordInvalid(s *stream, proxiedName string, entry *submission, a
 	return true
 }
 
-// recordProxiedNode notes the node that has answered a request through the proxy n.
-func (n *node) recordProxiedNode(name string) {
-	n.proxiedNames = append(n.proxiedNames[max(len(n.proxiedNames)+1-maxProxyRequests, 0):], name)
+// recordResponse notes the node whose response begins with the heartbeat first.
+func (n *proxiedNodes) recordResponse(first *StreamEvent, now time.Duration) {
+	n.recentNames = append(n.recentNames[max(len(n.recentNames)+1-maxProxyRequests, 0):], first.Node)
+	count := len(slices.Compact(slices.Sorted(slices.Values(n.recentNames))))
+	if n.maxCount = min(max(n.maxCount, count), targetNodeCount); 2*count > n.maxCount || !IsServing(first.Health) {
+		n.shrunkAt = now
+	}
 }
 
-// isProxiedMajority reports whether names has more than half of the nodes behind the proxy n, or of targetNodeCount.
-func (n *node) isProxiedMajority(names []string) bool {
-	nodeCount := len(slices.Compact(slices.Sorted(slices.Values(n.proxiedNames))))
-	return len(n.proxiedNames) >= minProxyRequests && 2*len(names) > min(nodeCount, targetNodeCount)
+// isMajority reports whether names has more than half of n.maxCount nodes or, after proxyShrinkTimeout, all that remain.
+func (n *proxiedNodes) isMajority(names []string, now time.Duration) bool {
+	return len(n.recentNames) >= minProxyRequests && 2*len(names) > n.maxCount || now-n.shrunkAt > proxyShrinkTimeout && n.isUnanimous(names)
+}
+
+// isUnanimous reports whether names has every node that a further request is expected to reach.
+func (n *proxiedNodes) isUnanimous(names []string) bool {
+	return len(n.recentNames) >= minProxyRequests && !slices.ContainsFunc(n.recentNames, func(name string) bool { return !slices.Contains(names, name) })
 }
 
 // countNodes returns the number of distinct connected nodes, plus that of the endpoints that may return.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 type nodeMode int
@@ -33,6 +31,7 @@ const (
 	modeDown
 	modeUntrusted
 	modeUnavailable
+	modeStalledRefusing
 )
 
 // routedNetwork is an http.RoundTripper to the nodes n0, n1 and so on, and to a buffering proxy with the host name "proxy".
@@ -119,14 +118,17 @@ func (n *routedNetwork) RoundTrip(request *http.Request) (*http.Response, error)
 	}
 	context.AfterFunc(request.Context(), func() { _ = writer.CloseWithError(context.Cause(request.Context())) })
 	go func() {
-		result := `{"status":"accepted","confirmed":true}`
-		if reason := map[nodeMode]string{modeRefusing: "bad_signature", modeUnavailable: "unavailable"}[mode]; reason != "" {
+		result, health := `{"status":"accepted","confirmed":true}`, "serving"
+		if mode == modeStalledRefusing {
+			health = "stalled"
+		}
+		if reason := map[nodeMode]string{modeRefusing: "bad_signature", modeUnavailable: "unavailable", modeStalledRefusing: "malformed"}[mode]; reason != "" {
 			result = `{"status":"refused","reason":"` + reason + `"}`
 		}
-		_, _ = fmt.Fprintf(writer, `{"health":"serving","node":"n%d"}`+"\n", index)
+		_, _ = fmt.Fprintf(writer, `{"health":%q,"node":"n%d"}`+"\n", health, index)
 		for lines, lineCount := bufio.NewScanner(request.Body), 0; lines.Scan(); {
 			if lines.Text() == "" {
-				_, _ = io.WriteString(writer, `{"health":"serving"}`+"\n")
+				_, _ = fmt.Fprintf(writer, `{"health":%q}`+"\n", health)
 				continue
 			}
 			lineCount++
@@ -181,20 +183,49 @@ func TestMinorityBehindAProxyFailsNoTransferThatTheOthersDefer(t *testing.T) {
 	})
 }
 
+// limitProxy makes the proxy choose only among the first nodeCount nodes.
+func (n *routedNetwork) limitProxy(nodeCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.chooseNode = func([]byte) int { n.requestCount++; return n.requestCount % nodeCount }
+}
+
 func TestMinorityBehindAProxyFailsNoTransferWhileOthersAreDown(t *testing.T) {
-	var violation error
+	for name, test := range map[string]struct {
+		modes        []nodeMode
+		runningCount int
+	}{
+		"two are down":                {[]nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable}, 3},
+		"half are down":               {[]nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable, modeUnavailable}, 3},
+		"only the stalled faulty run": {[]nodeMode{modeStalledRefusing, modeStalledRefusing, modeAccepting, modeAccepting, modeAccepting}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnOneThread(t, func(t *testing.T) {
+				network := &routedNetwork{directMode: modeDown, modes: test.modes}
+				pool := network.openPool(t, proxyEndpoint)
+				time.Sleep(time.Minute)
+				network.limitProxy(test.runningCount)
+				require.ErrorIs(t, submitWithTimeout(t, pool, 5*time.Minute), context.DeadlineExceeded)
+			})
+		})
+	}
+}
+
+func TestNodesThatRemainBehindAProxyFailATransferAfterAMinute(t *testing.T) {
 	runOnOneThread(t, func(t *testing.T) {
-		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeUnavailable, modeUnavailable, modeUnavailable}}
-		pool := network.openPool(t, proxyEndpoint)
+		network := &routedNetwork{directMode: modeDown, modes: []nodeMode{modeRefusing, modeRefusing, modeAccepting, modeAccepting, modeAccepting}}
+		pool, answers := network.openPool(t, proxyEndpoint), make(chan client.Answer, 1)
 		time.Sleep(time.Minute)
-		network.mutex.Lock()
-		network.chooseNode = func([]byte) int { network.requestCount++; return network.requestCount % 3 }
-		network.mutex.Unlock()
-		if err := submitWithTimeout(t, pool, 5*time.Minute); !errors.Is(err, context.DeadlineExceeded) {
-			violation = fmt.Errorf("two nodes of five ended the transfer: %w", err)
-		}
+		network.limitProxy(2)
+		require.NoError(t, pool.Submit(client.Transfer{}, "", func(answer client.Answer) { answers <- answer }))
+		time.Sleep(time.Minute)
+		require.Empty(t, answers)
+		time.Sleep(time.Minute)
+		require.Len(t, answers, 1)
+		answer := <-answers
+		require.True(t, client.HasCode(answer.Err, client.CodeBadSignature))
+		require.Less(t, answer.Attempts, 100)
 	})
-	knownissue.ExpectFailure(t, "pool-forgets-proxied-nodes", violation)
 }
 
 func TestInvalidTransferBehindAProxyIsSentOnlyToAMajority(t *testing.T) {

@@ -212,7 +212,7 @@ func (s *segmentedStream) receiveLines(response *segmentResponse, events []Strea
 		}
 		response.nodeName, response.startedAt = first.Node, now
 		s.pool.mutex.Lock()
-		s.node.recordProxiedNode(first.Node)
+		s.node.proxied.recordResponse(first, s.pool.getTime())
 		s.pool.mutex.Unlock()
 	}
 	for index := range events {
