@@ -7,7 +7,7 @@ import threading
 import zlib
 from array import array
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
@@ -29,6 +29,11 @@ class Payout:
     amount: int
     receiver_key: str | None = None
     """The key with which `receiver` was opened. An opened account needs it, since a recovery can give its index to another owner."""
+
+    def __post_init__(self) -> None:
+        # A data frame has NaN or pandas.NA for a missing key. The first is not JSON, and the second has no truth value.
+        if not isinstance(self.receiver_key, str):
+            object.__setattr__(self, "receiver_key", None)
 
 
 class NonceStore(Protocol):
@@ -92,8 +97,6 @@ class FileNonceStore:
             owner_id, first_nonce = self._header
             if owner_id != payer_id:
                 raise ValueError(f"{self._path} belongs to the network and account {owner_id}, not to {payer_id}")
-            if not isinstance(payout.receiver_key, str):  # A data frame has NaN for a missing key, which is not JSON.
-                payout = replace(payout, receiver_key=None)
             if payout.reference not in self._payouts:
                 synced_count = self._sync_records() if self._synced_count is None else self._synced_count
                 key_field = {} if payout.receiver_key is None else {"receiver_key": payout.receiver_key}

@@ -102,6 +102,19 @@ class NetworkTest(unittest.TestCase):
         FileNonceStore(path).assign_nonce("payer", Payout(1, 6, 1, float("nan")), lambda: 0)
         self.assertNotIn("receiver_key", path.read_text())
 
+    def test_missing_key_without_a_truth_value_is_paid(self):
+        class MissingValue:
+            """Behaves like pandas.NA."""
+
+            def __eq__(self, other):
+                return self
+
+            def __bool__(self):
+                raise TypeError("boolean value of NA is ambiguous")
+
+        payer = Payer(self.client, self.create_signer(8), 8, FileNonceStore(f"{self.directory}/nonces-of-8"))
+        self.assertEqual(payer.pay_once(Payout(1, 9, 1, MissingValue())).status, "accepted")
+
     def test_bad_payouts_take_no_nonce(self):
         payer = Payer(self.client, self.create_signer(5), 5, FileNonceStore(f"{self.directory}/other-nonces"))
         with self.assertRaises(RefusedError):

@@ -95,7 +95,9 @@ export class FileNonceStore implements NonceStore {
     const header = this.#header!;
     if (header.payerID !== payerID) throw new RangeError(`${this.#path} belongs to the network and account ${header.payerID}, not to ${payerID}`);
     if (this.#syncedCount === undefined) await this.#syncRecords();
-    const fields = { reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}`, receiver_key: payout.receiverKey || undefined };
+    // Python would format a key that is no string differently, and so compute another checksum.
+    const key = typeof payout.receiverKey === "string" ? payout.receiverKey : "";
+    const fields = { reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}`, receiver_key: key || undefined };
     // A record that does not read back with its checksum would make the store unusable.
     const stored = decodePayout(JSON.parse(JSON.stringify(fields)));
     if (!this.#assignments.has(stored.reference)) {

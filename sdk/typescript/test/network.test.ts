@@ -126,4 +126,5 @@ test("a payout from untyped data leaves the nonce store readable", async () => {
   await assert.rejects(assignNonce({ reference: 2n, amount: 1n }), /lacks a receiver/);
   assert.equal((await assignNonce({ reference: 2, receiver: 6, amount: "01" })).nonce, 1n);
   assert.equal((await assignNonce({ reference: 3n, receiver: 6, amount: 1n })).nonce, 2n);
+  assert.equal((await assignNonce({ reference: 4n, receiver: 6, amount: 1n, receiverKey: Buffer.alloc(32) })).payout.receiverKey, undefined);
 });
