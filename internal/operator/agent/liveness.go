@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// livenessProbeInterval is the delay before each probe during a long call, and the probe's timeout.
+	// livenessProbeInterval is both the period of the probes during a long call and their timeout. So one is
+	// outstanding whenever a paused agent resumes.
 	livenessProbeInterval = 10 * time.Second
-	maxFailedProbeCount   = 4
+	maxFailedProbeCount   = 7
+	// probeRetryDelay separates the attempts of one probe, whose connection may time out long before it does.
+	probeRetryDelay = 500 * time.Millisecond
 )
 
 var errAgentSilent = fmt.Errorf("the agent has answered none of %d probes during the call", maxFailedProbeCount)
@@ -26,7 +29,8 @@ func (c *Client) watchLiveness(ctx context.Context) (_ context.Context, endWatch
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for failedCount := 0; clock.Sleep(ctx, livenessProbeInterval); {
+		for failedCount, startedAt := 0, time.Now(); clock.Sleep(ctx, livenessProbeInterval-time.Since(startedAt)); {
+			startedAt = time.Now()
 			if failedCount++; c.probeAgent(ctx) {
 				failedCount = 0
 			} else if failedCount == maxFailedProbeCount {
@@ -46,8 +50,10 @@ func (c *Client) probeAgent(ctx context.Context) bool {
 		return false
 	}
 	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return false
+	for ; err != nil; response, err = c.httpClient.Do(request) {
+		if !clock.Sleep(ctx, probeRetryDelay) {
+			return false
+		}
 	}
 	_, _ = io.Copy(io.Discard, response.Body) // Reading it lets the next probe reuse the connection.
 	_ = response.Body.Close()

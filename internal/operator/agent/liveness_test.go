@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/platform/clock"
 )
 
 // pausingAgent sends the header of a download and no body, and answers probes until pausedAt.
@@ -45,7 +47,38 @@ func TestCallWithoutADeadlineEndsOnlyOnceTheAgentIsSilent(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			agent := pausingAgent{time.Now().Add(time.Hour)}
 			require.ErrorIs(t, call(t.Context(), NewClient(&http.Client{Transport: agent}, "host:1", chain.Hash{})), errAgentSilent, name)
-			require.WithinRange(t, time.Now(), agent.pausedAt, agent.pausedAt.Add(2*maxFailedProbeCount*livenessProbeInterval), name)
+			require.WithinRange(t, time.Now(), agent.pausedAt, agent.pausedAt.Add(80*time.Second), name)
+		})
+	}
+}
+
+// intermittentAgent is paused for 50 s at a time, and runs for runTime in between. It completes a call after an hour.
+type intermittentAgent struct {
+	startedAt time.Time
+	runTime   time.Duration
+}
+
+func (a intermittentAgent) RoundTrip(request *http.Request) (*http.Response, error) {
+	const pauseTime, connectTimeout = 50 * time.Second, 2 * time.Second
+	delay := time.Hour
+	if request.URL.Path == "/" {
+		delay = pauseTime - time.Since(a.startedAt)%(pauseTime+a.runTime)
+		if delay > connectTimeout {
+			clock.Sleep(request.Context(), connectTimeout)
+			return nil, context.DeadlineExceeded
+		}
+	}
+	if !clock.Sleep(request.Context(), delay) {
+		return nil, context.Cause(request.Context())
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestCallOutlastsRepeatedPausesOfItsAgent(t *testing.T) {
+	for runTime := 1100 * time.Millisecond; runTime < 10*time.Second; runTime += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			agent := NewClient(&http.Client{Transport: intermittentAgent{time.Now(), runTime}}, "host:1", chain.Hash{})
+			require.NoError(t, agent.RemoveRelease(t.Context(), "next"), runTime)
 		})
 	}
 }
