@@ -222,3 +222,13 @@ A model that had written none of these judged each against the fault model. [The
 | The rollback to release 2 was deleted | Justified. `TestRelease4AgreesWithThisBuildDuringAnUpgradeAndARollback` does the same under load, with the release to which a rollback is supported | Unchanged |
 | `RacersThatAllCannotRelayDelayNoTransfer` runs 123 seeds | Justified by its cost. Seeds 1 to 1,000 pass, in 95 s of one core | Unchanged |
 | The end-to-end tests only log latency | Justified on a shared machine. The system test enforces P3 on the same programs in virtual time, but counts no CPU time | Unchanged |
+
+## `TestCompareFlagsASlowdownOnly` after c691961c
+
+A model that had written none of 5e312a58, b6d2a405 and c691961c compared the test with that of fda7aa73, by reading. It is as strict, apart from the rise of CPU time that the [third pass](#third-pass) allows.
+
+| Assertion of fda7aa73 | Now |
+| --- | --- |
+| The scenario, its limits, the planted delay and the threshold | Unchanged |
+| Two successive runs give status 0 | They have the machine to themselves, as then. The test forbids every cause of another status in `Compare` but an inconclusive row of CPU time. It allows that row whatever its explanation, and does not check the status itself. A simultaneous pair must give status 0, which is new |
+| The slow release gives status 1 and a regression of p50 | The same assertion, on simultaneous runs. Latency has no control, so the verdict takes the same path. Both runs share their contention, which does not favor the verdict |
