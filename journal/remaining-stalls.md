@@ -14,7 +14,6 @@ In each, the stalled validators see exactly what they would see in a second case
 | [copy-with-wiped-node](bugs/bug-copy-with-wiped-node.md) | The others were restored from older backups, and the intact disk is only unmounted |
 | [lost-key-beside-stopped-fifth](bugs/bug-disk-loss-during-roster-change.md) | The stopped validator runs behind a partition. Two of five are missing, and a quorum of three would share one validator where the fault model needs two |
 | [disk-loss-during-roster-change](bugs/bug-disk-loss-during-roster-change.md), with two lost keys of three | Both keys run behind a partition, and have decided another block |
-| lost-manifest-blocks-kept-nonces | The lost manifest recorded those rows as paid under other nonces |
 
 That does not cover a second validator that loses its disk while it joins. Its entry lists a rule that would be safe, and why it was not built.
 
@@ -53,7 +52,7 @@ A model compared each open entry with its argument, on paper. The first heading 
 
 | Known issue | Is it shown to be beyond the hardware or any safe protocol? |
 | --- | --- |
-| copy-with-wiped-node, lost-manifest-blocks-kept-nonces | Yes. The information that would tell the two cases apart is lost |
+| copy-with-wiped-node | Yes. The information that would tell the two cases apart is lost |
 | disk-loss-during-roster-change | Only with two lost keys of three, where that is the case for `recover`. Not for a second validator that loses its disk while it joins, for which a safe rule is known, nor for an old disk that abstains |
 | lost-key-beside-stopped-fifth | Only for quorums that are fixed by the roster. [Its entry](bugs/bug-disk-loss-during-roster-change.md) rejects three rules, and says that it proves no impossibility |
 | confirmed-false-epoch | Only for today's messages. If `recover` signed each epoch with a key that no validator holds, a faulty release could state none |

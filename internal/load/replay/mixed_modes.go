@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -11,7 +12,6 @@ import (
 	"sync"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/load/trace"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/ledgerclient"
 	"rowena.example/snownet/internal/payments/accountset"
@@ -22,9 +22,9 @@ import (
 // still execute: the pending ones, and those that a resume would send.
 
 // recordUnfinished tells later replays, before the first send, that rows of this replay may be pending.
-func (r *run) recordUnfinished(ctx context.Context, source *trace.Trace) error {
+func (r *run) recordUnfinished(ctx context.Context, recorded *recordedLoad) error {
 	senders := accountset.Collect(func(yield func(uint32) bool) {
-		for account, sender := range source.Senders {
+		for account, sender := range recorded.trace.Senders {
 			if sender.HasNonces && !yield(uint32(account)) {
 				return
 			}
@@ -39,6 +39,12 @@ func (r *run) recordUnfinished(ctx context.Context, source *trace.Trace) error {
 	}
 	r.isRecordedAsUnfinished = true
 	own := ledgerclient.UnfinishedReplay{ID: r.getReplayID(), KeepsNonces: r.options.KeepNonces, StartHeight: r.startHeight, Senders: senders, ManifestPath: path}
+	if !own.KeepsNonces {
+		for account := range senders.All() {
+			lastNonce := recorded.nextNonces[account] - 1 + recorded.trace.Senders[account].ImplicitCount
+			own.NonceRanges = append(own.NonceRanges, [2]uint64{recorded.firstNonces[account], lastNonce})
+		}
+	}
 	// With kept nonces, either proveNonePending has just reached all agents, or no row can have a renumbered twin.
 	if _, _, err := r.ledger.ExchangeReplays(ctx, own); err != nil && !own.KeepsNonces {
 		return fmt.Errorf("nothing was sent: %w; start one, and pass --resume %s", err, path)
@@ -77,15 +83,51 @@ func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) err
 	if !r.options.KeepNonces && (!r.start.isMoved || slices.ContainsFunc(others, func(other ledgerclient.UnfinishedReplay) bool { return other.ID == r.getReplayID() })) {
 		minLaterHeight = r.manifest.StartHeight + min(r.manifest.RowCount, 1)
 	}
+	isFinished := map[uint64]bool{} // Each agent returns a copy of a record.
 	for _, other := range others {
-		if other.KeepsNonces != r.options.KeepNonces && other.StartHeight >= minLaterHeight && other.Senders.Overlaps(accounts) {
-			return fmt.Errorf("the replay with the manifest %s has not finished, and may still pay a row under another nonce", other.ManifestPath)
+		if other.KeepsNonces != r.options.KeepNonces && other.StartHeight >= minLaterHeight && other.Senders.Overlaps(accounts) && !isFinished[other.ID] {
+			if err := r.proveNoncesUsed(ctx, other); err != nil {
+				return fmt.Errorf("the replay with the manifest %s has not finished, and %w", other.ManifestPath, err)
+			}
+			isFinished[other.ID] = true
+			_, _, _ = r.ledger.ExchangeReplays(ctx, ledgerclient.UnfinishedReplay{ID: other.ID}) // A record that stays is checked again.
 		}
 	}
 	if err == nil && r.options.KeepNonces && len(silentHosts) > 0 {
 		return fmt.Errorf("the agents %s may know of a renumbered replay with pending rows, and do not answer: start them, or run 'snownet host remove'", inventory.FormatNames(silentHosts))
 	}
 	return err
+}
+
+// proveNoncesUsed fails unless the blocks up to r.startHeight, which proveNotRenumbered has searched, have used every
+// nonce of other. That finishes other without its manifest.
+func (r *run) proveNoncesUsed(ctx context.Context, other ledgerclient.UnfinishedReplay) error {
+	senders := slices.Collect(other.Senders.All())
+	if len(other.NonceRanges) != len(senders) {
+		return errors.New("may still pay a row under another nonce")
+	}
+	listNonces := func(yield func(chain.NonceKey) bool) {
+		for index, bounds := range other.NonceRanges {
+			for offset := range bounds[1] - bounds[0] + 1 { // The last nonce is the likeliest to be unused.
+				if !yield(chain.NonceKey{Account: senders[index], Nonce: bounds[1] - offset}) {
+					return
+				}
+			}
+		}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := r.ledger.LookUpNonces(ctx, listNonces, func(use ledgerclient.NonceUse) {
+		if use.State == ledgerclient.NonceUnused || use.Height > r.startHeight {
+			index, _ := slices.BinarySearch(senders, use.From)
+			bounds := other.NonceRanges[index]
+			cancel(fmt.Errorf("may still pay a row until the nonces %d to %d of account %d are used", bounds[0], bounds[1], use.From))
+		}
+	})
+	if err != nil {
+		err = fmt.Errorf("its nonces cannot be looked up: %w", err)
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // proveResumable fails if a replay of the other kind may have paid a remaining row since the manifest was written.

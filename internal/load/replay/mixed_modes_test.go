@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
-	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/operator/ledgerclient"
 )
 
 func TestKeepNoncesRefusesWhileAnotherDirectorysRowMayBePending(t *testing.T) {
@@ -101,9 +102,28 @@ func TestKeepNoncesWorksAfterALostReplaysNoncesAreClosed(t *testing.T) {
 	network := startFakeNetwork(t, 1, 10, 1000)
 	require.NoError(t, os.Remove(network.runLostReplay(Options{TracePath: writeTrace(t, traceHeader+"0,0,1,2,7\n")})))
 	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,3,7\n")})
-	_, err := Run(t.Context(), network, Options{TracePath: writeTrace(t, traceHeader+"0,0,1,4,8\n"), KeepNonces: true})
-	if err != nil {
-		require.ErrorContains(t, err, "has not finished")
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, traceHeader+"0,0,1,4,8\n"), KeepNonces: true})
+	require.EqualValues(t, 3+4, network.sumPaidAmounts())
+}
+
+// The lost replay has two nonces of account 0, one of them for a row without a nonce, and one of account 2 for a row that it never sent.
+func TestKeepNoncesIsRefusedUntilEveryNonceOfALostReplayIsUsed(t *testing.T) {
+	t.Parallel()
+	const keptTrace = traceHeader + "0,0,1,2,7\n"
+	network := startFakeNetwork(t, 1, 10, 1000)
+	network.addAgent(inventory.HostRecord{Address: "a", Site: "site0"}, nil)
+	network.runLostReplay(Options{TracePath: writeTrace(t, keptTrace+"200,0,1,3,\n200,2,1,5,9\n"), Duration: cutDuration})
+	ledger, err := ledgerclient.New(network)
+	require.NoError(t, err)
+	closeNonce := func(account uint32, nonce uint64) {
+		_, err := ledger.SendPayment(t.Context(), chain.Payment{From: account, To: account, Nonce: nonce})
+		require.NoError(t, err)
 	}
-	knownissue.ExpectFailure(t, "lost-manifest-blocks-kept-nonces", err)
+	closeNonce(0, 0)
+	network.requireKeepNoncesRefusal(keptTrace, "may still pay a row until the nonces")
+	closeNonce(2, 0)
+	network.requireKeepNoncesRefusal(keptTrace, "the nonces 0 to 1 of account 0")
+	closeNonce(0, 1)
+	network.runLoad(t.Context(), Options{TracePath: writeTrace(t, keptTrace), KeepNonces: true})
+	require.EqualValues(t, 2, network.sumPaidAmounts())
 }

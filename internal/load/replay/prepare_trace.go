@@ -92,7 +92,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 		}
 	}
 	r.load = recorded
-	return r.recordUnfinished(ctx, source)
+	return r.recordUnfinished(ctx, recorded)
 }
 
 func (r *run) isResumed() bool { return r.options.ResumePath != "" }

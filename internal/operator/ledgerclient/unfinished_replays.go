@@ -30,6 +30,8 @@ type UnfinishedReplay struct {
 	// Senders have a row with a nonce.
 	Senders      accountset.Set `json:"senders"`
 	ManifestPath string         `json:"manifest"`
+	// NonceRanges has the first and the last nonce that a renumbered replay can use, for each of Senders in ascending order.
+	NonceRanges [][2]uint64 `json:"nonce_ranges,omitempty"`
 }
 
 // unfinishedReplaysRequest replaces the record with the ID of Replay, or removes it if Replay has no senders.
