@@ -59,7 +59,7 @@ type intermittentAgent struct {
 }
 
 func (a intermittentAgent) RoundTrip(request *http.Request) (*http.Response, error) {
-	const pauseTime, connectTimeout = 50 * time.Second, 2 * time.Second
+	const pauseTime, connectTimeout = 50 * time.Second, 5 * time.Second
 	delay := time.Hour
 	if request.URL.Path == "/" {
 		delay = pauseTime - time.Since(a.startedAt)%(pauseTime+a.runTime)
