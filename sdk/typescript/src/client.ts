@@ -112,8 +112,9 @@ export class Client {
   }
 
   /** Ends the connections. Calls that are in progress fail. */
-  close(): Promise<void> {
-    return this.#agent.destroy();
+  async close(): Promise<void> {
+    // This destroys the sockets at once. Its promise never settles if undici has missed the close event of one.
+    this.#agent.destroy().catch(() => {});
   }
 
   /** A block whose chain contains every answer so far. Store it with the answers. */
@@ -245,7 +246,10 @@ export class Client {
     let timer = startTimer(timeoutMs);
     try {
       const method = body === undefined ? "GET" : "POST";
-      const response = await request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
+      // undici obeys the signal only once the request has a connection, which it may never get.
+      const aborted = new Promise<never>((_, reject) => controller.signal.addEventListener("abort", () => reject(controller.signal.reason)));
+      const sent = request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
+      const response = await Promise.race([sent, aborted]);
       if (response.statusCode !== 200) throw await parseError(response);
       // The abort below raises an error after the loop has stopped listening.
       const lines = query.follow ? createInterface({ input: response.body }).on("error", () => {}) : [await response.body.text()];

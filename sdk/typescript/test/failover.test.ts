@@ -1,5 +1,6 @@
 // Checks the client's decisions against scripted nodes.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
@@ -79,6 +80,24 @@ test("a burst of calls has a bounded number of requests in progress", async (t) 
   unsubscribe("undici:request:create", countRequest);
   assert.equal(requestCount, 256);
   assert.deepEqual(new Set((await results).map(({ status }) => status)), new Set(["accepted"]));
+});
+
+test("a call and close() end although the first connection closes before undici has its parser", () => {
+  // undici compiles its parser once, so this needs a new process. That exits with status 13 if a promise can never settle.
+  const script = `
+    import { subscribe } from "node:diagnostics_channel";
+    import { once } from "node:events";
+    import { createServer } from "node:http";
+    const socketClosed = new Promise((resolve) => subscribe("net.client.socket", ({ socket }) => socket.on("close", resolve)));
+    const compile = WebAssembly.compile;
+    WebAssembly.compile = (bytes) => socketClosed.then(() => compile(bytes));
+    const { Client } = await import("snownet");
+    const server = createServer((_, response) => response.end('${JSON.stringify(OUTCOME)}')).once("connection", (socket) => socket.destroy());
+    await once(server.unref().listen(0, "127.0.0.1"), "listening");
+    const client = new Client(["http://127.0.0.1:" + server.address().port]);
+    console.log((await client.submitTransaction(${JSON.stringify(TRANSFER)})).status);
+    await client.close();`;
+  assert.equal(execFileSync(process.execPath, ["--input-type=module", "--eval", script], { encoding: "utf8" }), "accepted\n");
 });
 
 test("a token is not sent in plain text", () => {
