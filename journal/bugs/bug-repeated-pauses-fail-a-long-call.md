@@ -10,4 +10,4 @@
 
 **Cost.** Up to two connection attempts a second for each long call to a silent agent.
 
-**Test.** `TestCallOutlastsRepeatedPausesOfItsAgent`.
+**Test.** `TestCallOutlastsRepeatedPausesOfItsAgent`. On real processes, three such pauses with 1.5 s in between failed `generate` before the fix, and not after it.
