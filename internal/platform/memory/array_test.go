@@ -2,16 +2,20 @@ package memory
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 const (
@@ -138,6 +142,23 @@ func TestArrayReturnsNothingFromADamagedFile(t *testing.T) {
 		require.ErrorContains(t, <-array.failures, "read page 0 of a temporary file", name)
 		array.waitForWriter()
 	}
+}
+
+// fullFile fails every write like a full disk.
+type fullFile struct{ pageFile }
+
+func (fullFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+
+func TestArrayKeepsOnlyItsCacheOnTheHeapWhileTheDiskIsFull(t *testing.T) {
+	array := newTestArray(t, t.TempDir())
+	array.cache.file = fullFile{}
+	array.fillFrom(1)
+	array.requireFilledFrom(1)
+	var violation error
+	if residentCount := array.waitForWriter(); residentCount > testCachePageCount {
+		violation = fmt.Errorf("%d pages are on the heap, expected at most %d", residentCount, testCachePageCount)
+	}
+	knownissue.ExpectFailure(t, "key-table-on-full-disk", violation)
 }
 
 // hungFile blocks every write until resumed is closed.
