@@ -17,6 +17,6 @@ up to four that belong to members and are not in the digest, so a node without a
 
 **What is left.** A member of release 4 that no running node has a record of counts as upgraded, and so does one that was evicted: `evicted-release-4-node-stays-behind`. It needs `restart --to-release`.
 Waiting for an evicted node instead would refuse those transfers for as long as its machine is gone. A tester showed the same for a member that was rolled back behind a partition.
-An upgrade is still saved up to 30 s late: `stale-release-4-record`. Saving it at once would make every node write its whole file four times a second throughout each upgrade.
+An upgrade [was saved up to 30 s late](bug-upgrade-saved-late.md).
 
 **Test.** `TestReceiverKeyIsAdmittedBesideAMemberWithoutARecord`, `TestFirstReplyHasASilentMemberOfRelease4` and `TestRollbackOfAPeerIsSavedAtOnce`.

@@ -79,17 +79,23 @@ func (b *addressBook) addSilentMembers(now time.Duration) {
 	}
 }
 
+// isRelease4Member reports whether the record of target shows release 4 for a member that is not leaving. Without a roster, every peer counts as a member.
+func (b *addressBook) isRelease4Member(target *entry) bool {
+	if target.record == nil || !target.record.IsOfRelease4() {
+		return false
+	} else if b.members == nil {
+		return true
+	}
+	slot, isFound := b.members.FindSlot(target.id)
+	return isFound && b.members.GetMember(slot).Until == roster.NoEnd
+}
+
 // listSilentRelease4Members returns up to absentRecordsPerReply members whose records show release 4 and are not in the digest, as after
-// loadPeerFile. A node must know of one before it admits a transfer with a receiver's key. Without a roster, every peer counts as a member.
+// loadPeerFile. A node must know of one before it admits a transfer with a receiver's key.
 func (b *addressBook) listSilentRelease4Members() (silent []*entry) {
 	for _, target := range b.entries[1:] {
-		if target.fingerprint != 0 || target.record == nil || !target.record.IsOfRelease4() || target.record.Version < target.route.version {
+		if target.fingerprint != 0 || !b.isRelease4Member(target) || target.record.Version < target.route.version {
 			continue
-		}
-		if b.members != nil {
-			if slot, isFound := b.members.FindSlot(target.id); !isFound || b.members.GetMember(slot).Until != roster.NoEnd {
-				continue
-			}
 		}
 		if silent = append(silent, target); len(silent) == absentRecordsPerReply {
 			break

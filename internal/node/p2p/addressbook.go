@@ -72,8 +72,9 @@ type addressBook struct {
 	revision uint64
 	// profileRevision increases whenever a record is added, or its Profile or Archive changes.
 	profileRevision uint64
-	// hasNewRelease4Peer says that a record shows release 4 for an ID that had none or a later one, until the peer file's writer is woken.
-	hasNewRelease4Peer bool
+	// hasRelease4Change says that a record shows release 4 for an ID that had none or a later one, or that the last member's record of
+	// release 4 is gone, until the peer file's writer is woken.
+	hasRelease4Change bool
 	// duplicate is the latest received Peer with the node's own name and another address, until it has been checked.
 	duplicate Peer
 	// duplicateVersion is the version of its record.
@@ -221,7 +222,7 @@ func (b *addressBook) setRecord(target *entry, replacement record) {
 		b.profileRevision++
 	}
 	if target != b.self && replacement.IsOfRelease4() && (target.record == nil || !target.record.IsOfRelease4()) {
-		b.hasNewRelease4Peer = true
+		b.hasRelease4Change = true
 	}
 	b.clearRecord(target)
 	target.record, b.byName[replacement.Name] = &replacement, target
@@ -235,8 +236,12 @@ func (b *addressBook) clearRecord(target *entry) {
 	if target.record != nil {
 		b.removeFromBucket(target)
 		delete(b.byName, target.record.Name)
+		wasRelease4Member := b.isRelease4Member(target)
 		target.record = nil
 		b.revision++
+		if wasRelease4Member && !slices.ContainsFunc(b.entries, b.isRelease4Member) {
+			b.hasRelease4Change = true
+		}
 	}
 }
 

@@ -89,8 +89,8 @@ func (n *Network) updateGossip(change func(now time.Duration)) {
 	if n.gossip.book.duplicate.Name != "" {
 		signalWakeup(n.duplicateWakeup)
 	}
-	if n.gossip.book.hasNewRelease4Peer {
-		n.gossip.book.hasNewRelease4Peer = false
+	if n.gossip.book.hasRelease4Change {
+		n.gossip.book.hasRelease4Change = false
 		signalWakeup(n.peerFileWakeup)
 	}
 }

@@ -104,7 +104,7 @@ type Network struct {
 	gossipWakeup chan struct{}
 	// duplicateWakeup signals that addressBook.duplicate is set.
 	duplicateWakeup chan struct{}
-	// peerFileWakeup signals that addressBook.hasNewRelease4Peer was set.
+	// peerFileWakeup signals that addressBook.hasRelease4Change was set.
 	peerFileWakeup chan struct{}
 	// advertiser belongs to maintainAddresses.
 	advertiser                                         *advertiser

@@ -72,11 +72,12 @@ func (n *Network) loadPeerFile() {
 			n.gossip.book.addAbsence(0, cached.ID, -time.Duration(absenceMs)*time.Millisecond)
 		}
 	}
-	n.gossip.book.hasNewRelease4Peer = false
+	n.gossip.book.hasRelease4Change = false
 }
 
 // maintainPeerFile writes the address book after it has changed, and a last time at Close. A new peer of release 4
 // shortens the interval to minSaveInterval, since a node that has lost that record admits transfers that the peer cannot decode.
+// So does the upgrade of the last such member, since a node that has kept its old record refuses them.
 func (n *Network) maintainPeerFile() {
 	if n.config.PeerFile == "" {
 		return

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
-	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/transport/virtual"
 )
 
@@ -71,9 +70,24 @@ func TestRollbackOfAPeerIsSavedAtOnce(t *testing.T) {
 }
 
 func TestUpgradeOfAPeerIsSavedAtOnce(t *testing.T) {
-	var violation error
-	if _, records := saveLastBuild(t, 2, 4, 6, release4Build, 8); records[0].IsOfRelease4() {
-		violation = fmt.Errorf("the peer file has build %d, expected 8", records[0].Build)
+	peer, records := saveLastBuild(t, 2, 4, 6, release4Build, 8)
+	require.Equal(t, []record{peer}, records)
+}
+
+func TestOnlyTheUpgradeOfTheLastMemberWakesThePeerFileWriter(t *testing.T) {
+	t.Parallel()
+	s := newGossipSimulation(t, 4)
+	observer := s.nodes[0]
+	s.publishRoster(s.nodes[:3])
+	setBuild := func(index int, build uint64) (isWoken bool) {
+		changed := *s.nodes[index].book.self.record
+		changed.Version, changed.Build, observer.book.hasRelease4Change = changed.Version+build, build, false
+		observer.mergeRecord(0, agedRecord{record: changed})
+		return observer.book.hasRelease4Change
 	}
-	knownissue.ExpectFailure(t, "stale-release-4-record", violation)
+	for index := 1; index < len(s.nodes); index++ {
+		setBuild(index, release4Build)
+	}
+	require.False(t, setBuild(1, 2))
+	require.True(t, setBuild(2, 2), "the last peer of release 4 is no member")
 }
