@@ -2,6 +2,13 @@ package node
 
 import (
 	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,6 +17,7 @@ import (
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/node/api"
+	"rowena.example/snownet/internal/node/nodeconfig"
 	"rowena.example/snownet/internal/node/p2p"
 	"rowena.example/snownet/internal/platform/transport/virtual"
 	"rowena.example/snownet/internal/platform/vfs"
@@ -18,6 +26,8 @@ import (
 	"rowena.example/snownet/internal/protocol/step"
 	"rowena.example/snownet/internal/storage"
 )
+
+const release4Build = 1
 
 // startWithOpenedAccount starts startedCount of five validators in virtual time, and returns a payment that names the key of an opened account.
 func startWithOpenedAccount(t *testing.T, startedCount int) (*testNetwork, chain.Payment) {
@@ -77,4 +87,67 @@ func TestDelegatedReceiverKeyIsFlaggedBeforeItIsPending(t *testing.T) {
 		})
 		require.True(t, storage.HasReceiverKeyFlag(vfs.OS{}, receiver.config.DataDirectory))
 	})
+}
+
+func TestDelegatedReceiverKeyIsTakenOnlyOnceItIsFlagged(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		network, payment := startWithOpenedAccount(t, 5)
+		receiver, sender := network.nodes[0], network.nodes[1].node.currentSession.Load().self.ID
+		var hasSpace atomic.Bool
+		network.stopNodes(receiver)
+		receiver.files = fullDiskFlagFiles{vfs.OS{}, &hasSpace}
+		network.startNodes(receiver)
+		network.stopNodes(network.nodes[1:]...) // No block can bring the transfer.
+
+		batch := message.Transfers{IsDelegated: true, Transfers: []chain.Transfer{network.signer.Sign(payment)}, Ages: []time.Duration{0}}
+		for _, expected := range []bool{false, true} {
+			hasSpace.Store(expected)
+			receiver.node.newHandlers().ReceiveMessage(p2p.Message{From: sender, Payload: batch.AppendEncoded(message.AppendHeader(nil, message.KindTransfers, 0), 0)})
+			require.Equal(t, expected, storage.HasReceiverKeyFlag(vfs.OS{}, receiver.config.DataDirectory))
+			var pending []engine.PendingTransfer
+			receiver.node.currentDriver.Load().runner.inspect(func(e *engine.Engine, now time.Duration) { pending = e.ListPending(now) })
+			require.Equal(t, expected, len(pending) == 1)
+		}
+	})
+}
+
+// fullDiskFlagFiles fails to create the file of a storage.ReceiverKeyFlag while hasSpace is false.
+type fullDiskFlagFiles struct {
+	vfs.FileSystem
+	hasSpace *atomic.Bool
+}
+
+func (h fullDiskFlagFiles) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
+	if strings.Contains(path, storage.ReceiverKeysFileName) && !h.hasSpace.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return h.FileSystem.Open(path, mode)
+}
+
+func TestRecordOfRelease4InThePeerFileRefusesReceiverKeys(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		network, payment := startWithOpenedAccount(t, 5)
+		running, stopped := network.nodes[:4], network.nodes[4]
+		network.stopNodes(network.nodes...)
+		for _, node := range running {
+			setStoredBuild(t, node, stopped.config.Name, release4Build)
+		}
+		network.startNodes(running...)
+		_, err := running[0].api.Submit(t.Context(), network.signPayment(payment), 0)
+		require.True(t, client.HasCode(err, client.CodeUnavailable), err)
+		require.ErrorContains(t, err, "release 4")
+
+		network.startNodes(stopped)
+		running[0].expectResult(payment, client.StatusAccepted, 0)
+	})
+}
+
+// setStoredBuild changes the record of peerName in the peer file of node, which is stopped.
+func setStoredBuild(t *testing.T, node *testNode, peerName string, build uint64) {
+	path := filepath.Join(node.config.DataDirectory, nodeconfig.PeerFileName)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	buildField := regexp.MustCompile(`("name": "` + peerName + `",[^}]*"build": )\d+`)
+	require.Regexp(t, buildField, string(data))
+	require.NoError(t, os.WriteFile(path, buildField.ReplaceAll(data, fmt.Appendf(nil, "${1}%d", build)), 0o600))
 }

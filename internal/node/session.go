@@ -111,11 +111,20 @@ func (n *Node) newHandlers() p2p.Handlers {
 		},
 		ClaimTail: new(message.ChunkBuffers).ClaimBuffer, HeadSize: message.ChunkPrefixSize,
 		ReceiveMessage: func(received p2p.Message) {
-			if d := n.currentDriver.Load(); d != nil {
+			if d := n.currentDriver.Load(); d != nil && n.flagDelegatedReceiverKeys(received.Payload) == nil {
 				d.runner.receiveMessage(received)
 			}
 		},
 	}
+}
+
+// flagDelegatedReceiverKeys must succeed before the engine gets payload. The engine acknowledges a delegation at once,
+// and the sender may then delete its own storage.ReceiverKeyFlag. Without an acknowledgement, it tries another peer.
+func (n *Node) flagDelegatedReceiverKeys(payload []byte) error {
+	if !message.DelegatesReceiverKey(payload) {
+		return nil
+	}
+	return n.storage.Log.FlagReceiverKeys()
 }
 
 // applyControl applies all of the Control but Drain, which the driver's supervisor watches.

@@ -10,6 +10,7 @@ Found by a model that tested [the previous fix](bug-rollback-misses-receiver-key
 
 **Cost.** One more pass over the transfers that peers send.
 
-**What is left.** The peer acknowledges before that check, and skips the file if its disk is full.
+**Second fix.** The peer acknowledged before that check, and skipped the file if its disk was full, which a model found by reading. It now writes the file before the engine gets
+a delegation with such a transfer, and drops the message if that fails. The sender then tries another peer, so a drain waits while every peer has a full disk and lacks the file.
 
-**Test.** `TestDelegatedReceiverKeyIsFlaggedBeforeItIsPending`.
+**Tests.** `TestDelegatedReceiverKeyIsFlaggedBeforeItIsPending` and `TestDelegatedReceiverKeyIsTakenOnlyOnceItIsFlagged`.

@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"rowena.example/snownet/internal/chain"
@@ -82,4 +83,15 @@ func ReadTransfers(reader *wire.Reader) Transfers {
 		t.Ages[i] = time.Duration(reader.ReadUint16()) * time.Millisecond
 	}
 	return t
+}
+
+// DelegatesReceiverKey reports whether payload is a Transfers that delegates a transfer with its receiver's key.
+// It decodes no transfer of any other payload.
+func DelegatesReceiverKey(payload []byte) bool {
+	const flagsOffset = HeaderSize + 8 + 8
+	reader := wire.NewReader(payload)
+	if kind, _ := ReadHeader(&reader); kind != KindTransfers || len(payload) <= flagsOffset || payload[flagsOffset]&delegatedFlag == 0 {
+		return false
+	}
+	return slices.ContainsFunc(ReadTransfers(&reader).Transfers, func(transfer chain.Transfer) bool { return transfer.HasReceiverKey() })
 }
