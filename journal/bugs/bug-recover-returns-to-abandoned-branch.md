@@ -12,6 +12,6 @@ Another followed the `--keep` advice of a refusal that listed only two abandoned
 
 **Cost.** A clone that shares the store and has grown past the survivors now also needs `--keep`.
 
-**Limits.** The stored branch cannot be kept while the disks hold the other one. One that ends at or below the disks' head is still missed, because finding it would read the whole store: `recover-misses-short-stored-epoch`.
+**Limits.** [A later fix](bug-recover-misses-short-stored-epoch.md) also finds a shorter stored branch, and can keep it.
 
 **Tests.** `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped` and `TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch`.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,6 +86,8 @@ type Branch struct {
 	CanBeKept bool
 
 	hasDiverged bool
+	// isOnlyStored marks a branch of the history stores that is not known to continue a disk's branch.
+	isOnlyStored bool
 	// contains is true for Head and its proven ancestors, and excludes for the blocks that are proven not to be in the chain.
 	contains, excludes map[chain.Hash]bool
 	// forks is true for the heads that are proven to be neither ancestors nor descendants of Head.
@@ -103,7 +104,9 @@ func (e *BranchError) Error() string {
 	lines := []string{fmt.Sprintf("refused, because %s. Each of these branches may hold accepted transfers that the others lack:", e.Conflict)}
 	for _, branch := range e.Branches {
 		line := fmt.Sprintf("  %s  height %d, epoch %d, on %s", branch.Head.BlockID, branch.Head.Height, branch.Head.Epoch, inventory.FormatNames(branch.Holders))
-		if !branch.CanBeKept {
+		if !branch.CanBeKept && branch.isOnlyStored {
+			line += " (cannot be kept: the stores lack a block, or no active node's disk is empty or on this branch)"
+		} else if !branch.CanBeKept {
 			line += " (cannot be kept: no readable disk has its whole chain)"
 		}
 		lines = append(lines, line)
@@ -196,9 +199,7 @@ func listBranches(chains map[chain.Hash]*Branch) (branches []Branch) {
 		}
 		branches = append(branches, *branch)
 	}
-	slices.SortFunc(branches, func(a, b Branch) int {
-		return cmp.Or(cmp.Compare(b.Head.Height, a.Head.Height), compareIDs(a.Head.BlockID, b.Head.BlockID))
-	})
+	slices.SortFunc(branches, func(a, b Branch) int { return compareHeadsDescending(a.Head, b.Head) })
 	return branches
 }
 

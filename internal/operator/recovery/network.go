@@ -85,6 +85,10 @@ type recoverer struct {
 
 	// keep is Options.Keep, and then the head of the branch that it has selected.
 	keep ancestry.Head
+	// isKeepStored says that only the history stores held the block of Options.Keep. Keeping it takes a new epoch.
+	isKeepStored bool
+	// keepsStoredRival says that keep is an active node's head, above which the disks hold one branch and the stores that of Options.Keep.
+	keepsStoredRival bool
 
 	// surveyBranch sets the remaining fields. nodes are those of members whose disks could be read.
 	guard          quorumGuard
@@ -230,10 +234,7 @@ func (r *recoverer) surveyBranch(ctx context.Context) (err error) {
 		if err := r.surveyNodes(ctx); err != nil || len(r.nodes) == 0 {
 			return err
 		}
-		if r.branch, err = findBranch(ctx, r.disks, r.listValidators(), r.drained, r.keep); err == nil {
-			hasCopied, err = completeBranch(ctx, r.disks, r.branch, r.nodes, r.drained)
-		}
-		if err != nil {
+		if hasCopied, err = r.selectAndCompleteBranch(ctx); err != nil {
 			return wrapBeforeEpoch(err)
 		}
 		if !r.keep.BlockID.IsZero() {
@@ -242,6 +243,21 @@ func (r *recoverer) surveyBranch(ctx context.Context) (err error) {
 	}
 	r.markDisputedDisks(ctx)
 	return nil
+}
+
+// selectAndCompleteBranch sets r.branch, and returns the result of completeBranch.
+func (r *recoverer) selectAndCompleteBranch(ctx context.Context) (hasCopied bool, err error) {
+	if r.keepsStoredRival {
+		r.branch, err = findBranch(ctx, r.disks, listNodesUpTo(r.nodes, r.keep.Height), nil, r.keep)
+		return false, err
+	}
+	if r.branch, err = findBranch(ctx, r.disks, r.listValidators(), r.drained, r.keep); err != nil {
+		return false, err
+	}
+	if err := r.checkStoresBeforeCopy(ctx); err != nil {
+		return false, err
+	}
+	return completeBranch(ctx, r.disks, r.branch, r.nodes, r.drained)
 }
 
 // listValidators returns r.nodes and the unmanaged validators that run.
@@ -264,7 +280,7 @@ func (r *recoverer) listReachableMembers() []inventory.NodeStatus {
 }
 
 func (r *recoverer) buildPlanInput() PlanInput {
-	return PlanInput{Branch: r.branch, Nodes: r.listValidators(), Drained: r.drained, AnnouncedEpoch: r.guard.recorded.Epoch, Force: r.options.Force, Now: time.Now()}
+	return PlanInput{Branch: r.branch, Nodes: r.listValidators(), Drained: r.drained, AnnouncedEpoch: r.guard.recorded.Epoch, Force: r.options.Force || r.isKeepStored, Now: time.Now()}
 }
 
 func (r *recoverer) buildPlan(ctx context.Context) (err error) {

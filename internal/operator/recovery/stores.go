@@ -43,7 +43,9 @@ var (
 // storedObject is an object of one store.
 type storedObject struct {
 	history.BlockObject
-	url string
+	// epoch is that of the last block.
+	epoch uint32
+	url   string
 	// isShared is history.StoreListing.IsShared.
 	isShared bool
 	// read returns nil for a damaged object.
@@ -92,12 +94,19 @@ func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.
 	return tree, nil
 }
 
+// sortBlocks returns the blocks of t, the highest first.
+func (t storedTree) sortBlocks() []*storedBlock {
+	return slices.SortedFunc(maps.Values(t), func(a, b *storedBlock) int { return compareHeadsDescending(a.Head, b.Head) })
+}
+
+func compareHeadsDescending(a, b ancestry.Head) int {
+	return cmp.Or(cmp.Compare(b.Height, a.Height), compareIDs(a.BlockID, b.BlockID))
+}
+
 // chooseTip returns the last block to keep. A branch that does not end in ownEpoch may be a clone's, and one in a shared store a
 // copied network's, so the operator may also keep only the blocks below it. keepID selects among several branches.
 func (t storedTree) chooseTip(ownEpoch uint32, keepID chain.Hash) (*storedBlock, error) {
-	blocks := slices.SortedFunc(maps.Values(t), func(a, b *storedBlock) int {
-		return cmp.Or(cmp.Compare(b.Height, a.Height), compareIDs(a.BlockID, b.BlockID))
-	})
+	blocks := t.sortBlocks()
 	isOwn := func(block *storedBlock) bool {
 		return block.parent == nil || block.Epoch == ownEpoch && !block.object.isShared
 	}
@@ -121,28 +130,48 @@ func (b *storedBlock) buildBranch() Branch {
 	return Branch{Head: b.Head, Holders: []string{holder}, CanBeKept: true}
 }
 
-// checkNoLaterEpochIsStored fails if one of objects ends above tip and outside t, in an epoch after that of tip. The network may
-// then have abandoned the chain of tip, even if no surviving host knows that epoch. Any keepID but that object's is a choice against it.
-func (t storedTree) checkNoLaterEpochIsStored(ctx context.Context, objects []*storedObject, tip *storedBlock, keepID chain.Hash) error {
-	for _, object := range slices.SortedStableFunc(slices.Values(objects), func(a, b *storedObject) int { return cmp.Compare(b.Heights.Last, a.Heights.Last) }) {
-		if object.Heights.Last <= tip.Height || t[object.BlockID] != nil {
-			continue
-		}
-		blocks, err := object.readBlocks(ctx)
-		if err != nil {
-			return err
-		}
-		if len(blocks) == 0 || blocks[len(blocks)-1].Epoch <= tip.Epoch {
-			continue
-		} else if !keepID.IsZero() && keepID != object.BlockID {
-			return nil
-		}
-		return &BranchError{ConflictStored, []Branch{
-			{Head: ancestry.Head{Height: object.Heights.Last, BlockID: object.BlockID, Epoch: blocks[len(blocks)-1].Epoch}, Holders: []string{object.url}},
-			tip.buildBranch(),
-		}}
+// listLaterEpochs returns the highest block of each epoch after minEpoch that objects hold outside t, the latest epoch first.
+// The network may have abandoned every earlier epoch's chain for it, even a longer one, and even if no surviving host knows of it.
+func (t storedTree) listLaterEpochs(objects []*storedObject, minEpoch uint32) []Branch {
+	later := collections.Filter(objects, func(object *storedObject) bool { return object.epoch > minEpoch && t[object.BlockID] == nil })
+	slices.SortStableFunc(later, func(a, b *storedObject) int {
+		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.Heights.Last, a.Heights.Last))
+	})
+	return collections.Map(slices.CompactFunc(later, func(a, b *storedObject) bool { return a.epoch == b.epoch }), func(object *storedObject) Branch {
+		return Branch{Head: ancestry.Head{Height: object.Heights.Last, BlockID: object.BlockID, Epoch: object.epoch}, Holders: []string{object.url}, isOnlyStored: true}
+	})
+}
+
+// chooseStoredTip is chooseTip for the descendants of root. It also fails if objects hold a later epoch that does not descend
+// from root, unless keepID is the operator's choice against it.
+func chooseStoredTip(ctx context.Context, objects []*storedObject, root ancestry.Head, ownEpoch uint32, keepID chain.Hash) (*storedBlock, error) {
+	tree, err := readStoredTree(ctx, objects, root)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	tip, err := tree.chooseTip(ownEpoch, keepID)
+	if refusal, isRefused := errors.AsType[*BranchError](err); isRefused {
+		earliest := slices.MinFunc(refusal.Branches, compareEpochs)
+		refusal.Branches = append(tree.listLaterEpochs(objects, earliest.Head.Epoch), refusal.Branches...)
+		return nil, refusal
+	}
+	later := tree.listLaterEpochs(objects, tip.Epoch)
+	if len(later) > 0 && (keepID.IsZero() || slices.ContainsFunc(later, func(branch Branch) bool { return branch.Head.BlockID == keepID })) {
+		return nil, &BranchError{ConflictStored, append(later, tip.buildBranch())}
+	}
+	return tip, nil
+}
+
+func compareEpochs(a, b Branch) int { return cmp.Compare(a.Head.Epoch, b.Head.Epoch) }
+
+// findStoredRoot returns the first of roots from which objects lead to the block id.
+func findStoredRoot(ctx context.Context, objects []*storedObject, roots []ancestry.Head, id chain.Hash) (_ ancestry.Head, isFound bool, _ error) {
+	for _, root := range roots {
+		if tree, err := readStoredTree(ctx, objects, root); err != nil || tree[id] != nil {
+			return root, err == nil, err
+		}
+	}
+	return ancestry.Head{}, false, nil
 }
 
 // copyStoredBranch verifies the blocks up to tip, and makes the disk of the node name accept them, which has the tree's root.
@@ -225,7 +254,7 @@ func listStore(ctx context.Context, hosts []host.Host, request storeRequest) ([]
 		var listed history.StoreListing
 		if listed, err = listStoreTask.Call(ctx, target, request); err == nil {
 			return collections.Map(listed.Objects, func(object history.BlockObject) *storedObject {
-				return &storedObject{object, request.URL, listed.IsShared, func(ctx context.Context) ([]byte, error) {
+				return &storedObject{object, listed.Epochs[object.Key], request.URL, listed.IsShared, func(ctx context.Context) ([]byte, error) {
 					return readStoreTask.Call(ctx, target, storeRequest{request.URL, request.ID, object.Key})
 				}}
 			}), nil
@@ -242,30 +271,52 @@ func findLatestEpoch(nodes []Node) (epoch uint32) {
 	return epoch
 }
 
+func (r *recoverer) findKnownEpoch() uint32 {
+	return max(r.guard.recorded.Epoch, findLatestEpoch(slices.Concat(r.nodes, r.drained)))
+}
+
+// listActiveHeads returns the distinct heads of r.nodes, the highest first.
+func (r *recoverer) listActiveHeads() []ancestry.Head {
+	heads := collections.Map(r.nodes, func(node Node) ancestry.Head { return node.Head })
+	slices.SortFunc(heads, compareHeadsDescending)
+	return slices.Compact(heads)
+}
+
+// findStoredTip is chooseStoredTip for the network's stores.
+func (r *recoverer) findStoredTip(ctx context.Context, root ancestry.Head) (*storedBlock, error) {
+	objects, err := r.listStoredObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tip, err := chooseStoredTip(ctx, objects, root, r.findKnownEpoch(), r.options.Keep)
+	if refusal, isRefused := errors.AsType[*BranchError](err); isRefused {
+		return nil, errors.Join(refusal, refusal.markKeepableBranches(ctx, objects, r.listActiveHeads()))
+	}
+	return tip, err
+}
+
+// checkStoresBeforeCopy keeps completeBranch from filling an empty disk with a branch that copyFromStores would refuse.
+// The operator may need that disk for a stored branch.
+func (r *recoverer) checkStoresBeforeCopy(ctx context.Context) error {
+	source, err := r.branch.findSource(r.nodes)
+	if err == nil && source.isEmpty() && source.Head != r.branch.Head && r.options.Keep.IsZero() {
+		_, err = r.findStoredTip(ctx, r.branch.Head)
+	}
+	return err
+}
+
 // copyFromStores extends the kept branch by the blocks that only the history stores hold, and reports whether there were any.
 func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err error) {
 	source, err := r.branch.findSource(r.nodes)
 	if err != nil {
 		return false, err
 	}
-	epoch := max(r.guard.recorded.Epoch, findLatestEpoch(slices.Concat(r.nodes, r.drained)))
 	// A quorum's disks hold or lock every accepted block of their epoch, so a later one in a store is that of a copied network.
 	plan := r.report.Plan
-	if plan != nil && source.Epoch == epoch && r.guard.IsQuorum(plan.IntactCount, plan.RosterSize) {
+	if plan != nil && source.Epoch == r.findKnownEpoch() && r.guard.IsQuorum(plan.IntactCount, plan.RosterSize) && !r.isKeepStored {
 		return false, nil
 	}
-	objects, err := r.listStoredObjects(ctx)
-	if err != nil {
-		return false, err
-	}
-	tree, err := readStoredTree(ctx, objects, source.Head)
-	if err != nil {
-		return false, err
-	}
-	tip, err := tree.chooseTip(epoch, r.options.Keep)
-	if err == nil {
-		err = tree.checkNoLaterEpochIsStored(ctx, objects, tip, r.options.Keep)
-	}
+	tip, err := r.findStoredTip(ctx, source.Head)
 	if err != nil || tip.parent == nil {
 		return false, err
 	}
@@ -274,7 +325,12 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	}
 	r.network.ReportProgress("copying blocks %d to %d from the history stores to %s", source.Height+1, tip.Height, source.Name)
 	r.storeCopyTarget = source.Name
-	return true, copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep)
+	if err := copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep); err != nil || !r.keepsStoredRival {
+		return true, err
+	}
+	survey, err := r.disks.TakeSurvey(ctx, source.Name)
+	r.keep, r.keepsStoredRival = survey.Head, false
+	return true, err
 }
 
 // confirmStoredBranch runs the guard and the prompt for the chain that ends at tip. A store's blocks may be those of a
@@ -290,45 +346,84 @@ func (r *recoverer) confirmStoredBranch(ctx context.Context, tip *storedBlock) (
 	plan := r.report.Plan // planRecovery replaces it after the copy.
 	plan.SurvivingHeight, plan.Height = tip.Height, max(plan.Height, tip.Height+1)
 	plan.LockedBlockCount = int(plan.Height - 1 - tip.Height)
+	if plan.isFromGenesis { // Only the source gets the blocks, so the other disks stay empty.
+		others := collections.Filter(plan.Survivors, func(name string) bool { return name != plan.Source })
+		plan.Survivors, plan.Rejoining = []string{plan.Source}, append(plan.Rejoining, others...)
+	}
 	r.report.Moved = inventory.ListNames(listNodesToMove(r.listReachableMembers(), r.releases, r.release, true))
 	r.network.ReportProgress("the history stores extend the chain of %s to height %d (%s), and no other branch can be kept afterwards. "+
 		"A node that is then over %d blocks behind rejoins later", plan.Source, tip.Height, tip.BlockID, maxSurvivorLag)
 	return r.confirmEpoch(ctx)
 }
 
-// surveyKeptBranch is surveyBranch. If only a store has the block of Options.Keep, it selects the branch that leads to that block.
+// surveyKeptBranch is surveyBranch. If only a store has the block of Options.Keep, it selects the branch that leads to that block,
+// or else the highest head of an active node that does.
 func (r *recoverer) surveyKeptBranch(ctx context.Context) error {
 	surveyErr := r.surveyBranch(ctx)
 	refusal, isRefused := errors.AsType[*BranchError](surveyErr)
-	if !isRefused {
+	if !isRefused || refusal.Conflict == ConflictStored {
 		return surveyErr
 	}
 	objects, err := r.listStoredObjects(ctx)
-	for _, branch := range refusal.Branches {
-		var tree storedTree
-		if err == nil && branch.CanBeKept && refusal.Conflict == ConflictKeepUnknown {
-			tree, err = readStoredTree(ctx, objects, branch.Head)
-		}
-		if tree[r.options.Keep] != nil {
-			r.keep = branch.Head
+	if err == nil && refusal.Conflict == ConflictKeepUnknown {
+		branchHeads := collections.Map(collections.Filter(refusal.Branches, func(branch Branch) bool { return branch.CanBeKept }), func(branch Branch) ancestry.Head { return branch.Head })
+		if r.keep, r.isKeepStored, err = findStoredRoot(ctx, objects, slices.Concat(branchHeads, r.listActiveHeads()), r.options.Keep); r.isKeepStored {
+			r.keepsStoredRival = !slices.Contains(branchHeads, r.keep)
 			return r.surveyBranch(ctx)
 		}
 	}
 	if err == nil {
-		err = refusal.addStoredEpoch(ctx, objects)
+		err = refusal.addStoredBranches(ctx, objects)
+	}
+	if err == nil {
+		err = refusal.markKeepableBranches(ctx, objects, r.listActiveHeads())
 	}
 	return errors.Join(wrapBeforeEpoch(refusal), err)
 }
 
-// addStoredEpoch also lists a stored epoch that follows all of e's branches, since the next Options.Keep is a choice against it.
-func (e *BranchError) addStoredEpoch(ctx context.Context, objects []*storedObject) error {
-	var latest storedBlock
-	for _, branch := range e.Branches {
-		latest.Height, latest.Epoch = max(latest.Height, branch.Head.Height), max(latest.Epoch, branch.Head.Epoch)
+// listNodesUpTo returns those of nodes whose heads are at most at height, without the blocks above their gaps.
+func listNodesUpTo(nodes []Node, height uint64) (lower []Node) {
+	for _, node := range nodes {
+		if node.Fragments = nil; node.Height <= height {
+			lower = append(lower, node)
+		}
 	}
-	err := storedTree{}.checkNoLaterEpochIsStored(ctx, objects, &latest, chain.Hash{})
-	if stored, isStored := errors.AsType[*BranchError](err); isStored {
-		e.Branches, err = append(e.Branches, stored.Branches[0]), nil
+	return lower
+}
+
+// addStoredBranches also lists each stored branch that the next Options.Keep may be a choice against: the continuations of e's
+// branches, and the other epochs that follow one of them.
+func (e *BranchError) addStoredBranches(ctx context.Context, objects []*storedObject) error {
+	diskBranches, continued := slices.Clone(e.Branches), storedTree{}
+	for _, branch := range collections.Filter(diskBranches, func(branch Branch) bool { return branch.CanBeKept }) {
+		tree, err := readStoredTree(ctx, objects, branch.Head)
+		if err != nil {
+			return err
+		}
+		for _, block := range tree.sortBlocks() {
+			if !block.hasChild && block.parent != nil && continued[block.BlockID] == nil {
+				e.Branches = append(e.Branches, block.buildBranch())
+			}
+		}
+		maps.Copy(continued, tree)
+	}
+	for _, stored := range continued.listLaterEpochs(objects, slices.MinFunc(diskBranches, compareEpochs).Head.Epoch) {
+		if !slices.ContainsFunc(diskBranches, func(branch Branch) bool {
+			return branch.Head.Epoch == stored.Head.Epoch && branch.Head.Height >= stored.Head.Height
+		}) {
+			e.Branches = append(e.Branches, stored)
+		}
+	}
+	return nil
+}
+
+// markKeepableBranches sets CanBeKept for each branch that only the stores hold, if objects lead to it from one of roots.
+func (e *BranchError) markKeepableBranches(ctx context.Context, objects []*storedObject, roots []ancestry.Head) (err error) {
+	for index := 0; index < len(e.Branches) && err == nil; index++ {
+		if branch := &e.Branches[index]; branch.isOnlyStored {
+			lower := collections.Filter(objects, func(object *storedObject) bool { return object.Heights.First <= branch.Head.Height })
+			_, branch.CanBeKept, err = findStoredRoot(ctx, lower, roots, branch.Head.BlockID)
+		}
 	}
 	return err
 }

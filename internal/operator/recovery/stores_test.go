@@ -20,7 +20,7 @@ import (
 func newStoredObject(blocks ...chain.ExecutedBlock) *storedObject {
 	top, data := blocks[len(blocks)-1], history.EncodeBlocks(storetest.ReverseBlocks(blocks))
 	return &storedObject{
-		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, "file:///store", false,
+		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, top.Epoch, "file:///store", false,
 		func(context.Context) ([]byte, error) { return data, nil },
 	}
 }
@@ -28,9 +28,7 @@ func newStoredObject(blocks ...chain.ExecutedBlock) *storedObject {
 // copyFromObjects is recoverer.copyFromStores for n0, and returns that disk's height afterwards.
 func (n *testNetwork) copyFromObjects(objects ...*storedObject) (height uint64, err error) {
 	ctx := n.t.Context()
-	tree, err := readStoredTree(ctx, objects, n.surveyNodes()[0].Head)
-	require.NoError(n.t, err)
-	tip, err := tree.chooseTip(findLatestEpoch(n.surveyNodes()), n.keepID)
+	tip, err := chooseStoredTip(ctx, objects, n.surveyNodes()[0].Head, findLatestEpoch(n.surveyNodes()), n.keepID)
 	if err == nil {
 		err = copyStoredBranch(ctx, n, "n0", tip, n.keepID)
 	}
@@ -83,24 +81,28 @@ func TestOperatorChoosesBetweenStoredBranches(t *testing.T) {
 	}
 }
 
+// storeEpoch returns an object with blockCount blocks of epoch, the first of which follows the block at parentHeight.
+func (n *testNetwork) storeEpoch(epoch uint32, parentHeight, blockCount int) *storedObject {
+	state, changes := n.states[parentHeight].Clone(), ListEpochChanges(n.states[parentHeight], n.genesis.Validators[:1])
+	var blocks []chain.ExecutedBlock
+	for range blockCount {
+		block, _ := state.Build(nil, chain.Header{Epoch: epoch, Proposer: 1}, changes, nil)
+		executed, err := state.Apply(block)
+		require.NoError(n.t, err)
+		blocks, changes = append(blocks, executed), nil
+	}
+	return newStoredObject(blocks...)
+}
+
 // storeLaterEpoch gives the only disk blocks 6 and 7, which epoch 9 has dropped, and only the store blockCount blocks of that epoch.
 // No survivor knows of the epoch. It returns the heads of both branches, and the check of the store.
 func storeLaterEpoch(t *testing.T, blockCount int) (diskID, storedID chain.Hash, checkStores func(keepID chain.Hash) error) {
 	n := newTestNetwork(t, 7)
 	n.runNode(0, 7)
-	state, changes := n.states[5].Clone(), ListEpochChanges(n.states[5], n.genesis.Validators[:1])
-	var later []chain.ExecutedBlock
-	for range blockCount {
-		block, _ := state.Build(nil, chain.Header{Epoch: 9, Proposer: 1}, changes, nil)
-		executed, err := state.Apply(block)
-		require.NoError(t, err)
-		later, changes = append(later, executed), nil
-	}
-	objects, head := []*storedObject{newStoredObject(n.blocks[1:6]...), newStoredObject(later...)}, n.surveyNodes()[0].Head
-	tree, err := readStoredTree(t.Context(), objects, head)
-	require.NoError(t, err)
-	return head.BlockID, later[blockCount-1].ID, func(keepID chain.Hash) error {
-		return tree.checkNoLaterEpochIsStored(t.Context(), objects, tree[head.BlockID], keepID)
+	objects, head := []*storedObject{newStoredObject(n.blocks[1:6]...), n.storeEpoch(9, 5, blockCount)}, n.surveyNodes()[0].Head
+	return head.BlockID, objects[1].BlockID, func(keepID chain.Hash) error {
+		_, err := chooseStoredTip(t.Context(), objects, head, 0, keepID)
+		return err
 	}
 }
 
@@ -113,26 +115,52 @@ func TestAbandonedBranchIsNotKeptBesideAStoredLaterEpoch(t *testing.T) {
 
 func TestRefusalOfSeveralBranchesListsAStoredLaterEpoch(t *testing.T) {
 	n := newTestNetwork(t, 7)
-	state := n.states[5].Clone()
-	block, _ := state.Build(nil, chain.Header{Epoch: 9, Proposer: 1}, ListEpochChanges(state, n.genesis.Validators[:1]), nil)
-	executed, err := state.Apply(block)
-	require.NoError(t, err)
 	for diskEpoch, expectedCount := range map[uint32]int{8: 3, 9: 2} {
-		refusal := &BranchError{Branches: []Branch{{Head: ancestry.Head{Height: 5}}, {Head: ancestry.Head{Height: 4, Epoch: diskEpoch}}}}
-		require.NoError(t, refusal.addStoredEpoch(t.Context(), []*storedObject{newStoredObject(executed)}))
+		refusal := &BranchError{Branches: []Branch{{Head: ancestry.Head{Height: 5}}, {Head: ancestry.Head{Height: 6, Epoch: diskEpoch}}}}
+		require.NoError(t, refusal.addStoredBranches(t.Context(), []*storedObject{n.storeEpoch(9, 5, 1)}))
 		require.Len(t, refusal.Branches, expectedCount)
 	}
 }
 
+func TestRefusalOfSeveralBranchesListsTheirStoredContinuations(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	between := n.storeEpoch(8, 2, 1)
+	refusal := &BranchError{Branches: []Branch{
+		{Head: ancestry.Head{Height: 20, Epoch: 9}, CanBeKept: true}, {Head: ancestry.Head{Height: 5, BlockID: n.blocks[5].ID}, CanBeKept: true},
+	}}
+	require.NoError(t, refusal.addStoredBranches(t.Context(), []*storedObject{newStoredObject(n.blocks[1:]...), n.storeEpoch(9, 4, 2), between}))
+	require.Len(t, refusal.Branches, 4)
+	require.ErrorContains(t, refusal, n.blocks[9].ID.String())
+	require.ErrorContains(t, refusal, between.BlockID.String())
+}
+
 func TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch(t *testing.T) {
-	_, storedID, checkStores := storeLaterEpoch(t, 2)
-	var violation error
-	if err := checkStores(chain.Hash{}); err == nil {
-		violation = fmt.Errorf("the stored block %s is dropped without a refusal", storedID)
-	} else {
-		require.ErrorContains(t, err, storedID.String())
+	for _, blockCount := range []int{1, 2} {
+		_, storedID, checkStores := storeLaterEpoch(t, blockCount)
+		require.ErrorContains(t, checkStores(chain.Hash{}), storedID.String())
 	}
-	knownissue.ExpectFailure(t, "recover-misses-short-stored-epoch", violation)
+}
+
+func TestEpochOfACloneHidesNoOtherStoredEpoch(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.runNode(0, 7)
+	for _, cloneParentHeight := range []int{4, 7} {
+		own, cloned := n.storeEpoch(9, 5, 1), n.storeEpoch(12, cloneParentHeight, 5)
+		_, err := n.copyFromObjects(own, cloned)
+		for _, id := range []chain.Hash{own.BlockID, cloned.BlockID, n.blocks[7].ID} {
+			require.ErrorContains(t, err, id.String())
+		}
+	}
+}
+
+func TestStoredRivalCanBeKeptOnlyFromAHeadBelowTheFork(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	objects := []*storedObject{newStoredObject(n.blocks[3:]...), n.storeEpoch(9, 5, 1)}
+	for rootHeight, canBeKept := range map[int]bool{1: false, 2: true, 5: true, 6: false} {
+		refusal := &BranchError{Branches: storedTree{}.listLaterEpochs(objects, 0)}
+		require.NoError(t, refusal.markKeepableBranches(t.Context(), objects, []ancestry.Head{{Height: uint64(rootHeight), BlockID: n.blocks[rootHeight].ID}}))
+		require.Equal(t, canBeKept, refusal.Branches[0].CanBeKept, "root at height %d", rootHeight)
+	}
 }
 
 func TestBranchOfAnEndedEpochNeedsAChoice(t *testing.T) {

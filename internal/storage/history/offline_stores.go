@@ -5,6 +5,9 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/platform/collections"
@@ -15,9 +18,14 @@ import (
 	"rowena.example/snownet/internal/storage/objectstore"
 )
 
+// maxHeaderReads bounds the concurrent reads of ListStoreObjects.
+const maxHeaderReads = 16
+
 // StoreListing is the result of ListStoreObjects.
 type StoreListing struct {
 	Objects []BlockObject `json:"objects"`
+	// Epochs has the epoch of each object's last block, by key. It omits epoch 0, and an object in which that header is damaged.
+	Epochs map[string]uint32 `json:"epochs,omitempty"`
 	// IsShared says that a copy of a data directory has used the store.
 	IsShared bool `json:"is_shared,omitempty"`
 }
@@ -30,16 +38,42 @@ func ListStoreObjects(ctx context.Context, url, id string) (listing StoreListing
 		return listing, err
 	}
 	listed, err := store.listObjects(ctx)
+	sizes := map[string]int64{}
 	for _, entry := range listed {
 		if object, isValid := ParseBlockObject(entry.Key); isValid {
-			listing.Objects = append(listing.Objects, object)
+			listing.Objects, sizes[entry.Key] = append(listing.Objects, object), entry.Size
 		}
 		listing.IsShared = listing.IsShared || entry.Key == copyMarkerKey
 	}
-	if id == "" && len(listing.Objects)+len(store.markerIDs) > 0 {
-		return listing, nil
+	if err == nil || id == "" && len(listing.Objects)+len(store.markerIDs) > 0 {
+		listing.Epochs, err = store.readEpochs(ctx, listing.Objects, sizes)
 	}
 	return listing, err
+}
+
+// readEpochs returns StoreListing.Epochs. It reads only the header at the start of each of objects, whose sizes are indexed by key.
+func (s *objectStore) readEpochs(ctx context.Context, objects []BlockObject, sizes map[string]int64) (map[string]uint32, error) {
+	epochs := map[string]uint32{}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxHeaderReads)
+	for _, object := range objects {
+		group.Go(func() error {
+			prefix, err := callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
+				return bucket.ReadRange(ctx, object.Key, 0, min(sizes[object.Key], int64(blockLengthSize+chain.MaxHeaderSize)))
+			})
+			if err != nil && !objectstore.IsRepairable(err) {
+				return err
+			}
+			if header, id, err := decodePayloadHeader(prefix); err == nil && id == object.BlockID && header.Epoch > 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				epochs[object.Key] = header.Epoch
+			}
+			return nil
+		})
+	}
+	return epochs, group.Wait()
 }
 
 // ReadStoreObject returns the contents of an object that ListStoreObjects has listed, or nil if it is damaged.

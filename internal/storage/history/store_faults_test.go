@@ -21,6 +21,7 @@ import (
 	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/vfs"
 	"rowena.example/snownet/internal/storage/history"
+	"rowena.example/snownet/internal/storage/objectstore"
 	"rowena.example/snownet/internal/storage/store"
 	"rowena.example/snownet/internal/storage/storetest"
 )
@@ -438,6 +439,27 @@ func TestOnlyACopiedHistoryMarksItsStoreAsShared(t *testing.T) {
 		require.NoError(t, a.OpenIndex())
 		a.requireWhole()
 	})
+}
+
+func TestListingHasTheEpochOfEachObjectWithAnIntactHeader(t *testing.T) {
+	directory := t.TempDir()
+	bucket, err := objectstore.New(vfs.OS{}, directory)
+	require.NoError(t, err)
+	var keys []string
+	for epoch := range uint32(3) {
+		block := chain.NewBlock(chain.Header{Format: chain.Format1, Rules: chain.Rules2, Height: 1, Epoch: 7 + epoch}, nil, nil)
+		key, err := bucket.Write(t.Context(), history.FormatBlockObjectPrefix(interval.Range{First: 1, Last: 1}, block.ID), history.EncodeBlocks([]chain.ExecutedBlock{{Block: block}}))
+		require.NoError(t, err)
+		keys = append(keys, key)
+	}
+	require.NoError(t, os.Truncate(filepath.Join(directory, keys[1]), 0))
+	otherData, err := bucket.Read(t.Context(), keys[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, keys[2]), otherData, 0o600))
+	listing, err := history.ListStoreObjects(t.Context(), "file://"+directory, "")
+	require.NoError(t, err)
+	require.Len(t, listing.Objects, 3)
+	require.Equal(t, map[string]uint32{keys[0]: 7}, listing.Epochs)
 }
 
 func TestNoSegmentIsDroppedForAStoreThatIsBeingRemoved(t *testing.T) {

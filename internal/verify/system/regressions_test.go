@@ -1,8 +1,10 @@
 package system
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -165,8 +167,18 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 		remount()
 		w.sleep(time.Minute)
 		wipeNodes(w.listNodeDirectories()...)
-		if recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || !strings.Contains(recovery.getErrorText(), "store0 (cannot be kept") {
-			w.fail("P1", "%s has not named the stored branch: %s", recovery, recovery.getErrorText())
+		recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil)
+		stored := regexp.MustCompile(`(?m)([0-9a-f]{64}) +height (\d+), epoch [1-9]\d*, on file://\S+$`).FindStringSubmatch(recovery.getErrorText())
+		if hasSucceeded || stored == nil {
+			w.fail("P1", "%s has not offered the stored branch: %s", recovery, recovery.getErrorText())
+			return
+		}
+		var plan struct {
+			SurvivingHeight uint64 `json:"surviving_height"`
+		}
+		w.requireCommand(operator, w.formatRecovery("--keep", stored[1])...).decodeOutput(&plan)
+		if fmt.Sprint(plan.SurvivingHeight) != stored[2] {
+			w.fail("P1", "the kept chain ends at height %d, expected %s", plan.SurvivingHeight, stored[2])
 		}
 		w.cancel()
 	}))

@@ -1,0 +1,23 @@
+# `recover` dropped stored blocks that no refusal had listed
+
+Models that read and tested [the first fix](bug-recover-returns-to-abandoned-branch.md) found these cases.
+
+**Symptom.** Every disk of an epoch was lost, and a disk with the longer branch that this epoch had dropped survived. `recover` continued that branch
+without asking, and transfers of the stored epoch then read as rejected or unknown. Other refusals listed only some stored branches, and `--keep` then dropped the rest:
+
+- a later epoch beside an ambiguous stored continuation of the disks' chain
+- the stored continuation of one of two disks' branches
+- the network's own epoch beside a clone's higher one
+
+**Cause.** Only an object's contents state its epoch, so `recover` read just the objects above the disks' head, until it found one later epoch.
+Each kind of refusal built its own list, but any `--keep` answered all of them.
+
+**Fix.** A listing reads the header at the start of each object. Every refusal lists the stored continuations of its branches, and each later epoch.
+`--keep` can name such a branch: `recover` copies it to an active node that is empty or below the fork, and starts an epoch. It checks the stores before it copies a
+drained node's branch to an empty disk. After a total loss, the prompt now shows the one node that begins the epoch.
+
+**Cost.** One ranged read for each object, 16 at a time. An object that cannot be read, unlike a damaged one, fails the listing. Any later epoch of a clone that shares the
+store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.
+
+**Tests.** `TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch`, `TestEpochOfACloneHidesNoOtherStoredEpoch`, `TestRefusalOfSeveralBranchesListsTheirStoredContinuations`,
+`TestListingHasTheEpochOfEachObjectWithAnIntactHeader` and `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped`.
