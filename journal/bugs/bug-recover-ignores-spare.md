@@ -11,6 +11,8 @@ so n0 and the spare n2 accepted a transfer. Both then fell silent, and n1's own 
 
 A tester then forked the chain with a drain that had ended while the spare's host was silent. So a drained node on a silent host counts too. Another tester got the same fork after `host remove` of that host, so a removed node also counts.
 
-**Cost.** If one of two members is silent, and any other node is silent or was removed, `recover` needs `--destroyed` for one of them.
+A third forked it from a newly attached directory, which listed no spare, and beside a spare whose host was reinstalled. So the chain now decides: if it has a spare, one member whose key was not read counts as a quorum.
 
-**Test.** `TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare`.
+**Cost.** If one of two members is silent, and any other node is silent or was removed, `recover` needs `--destroyed` for one of them. After a roster has shrunk from three to two, or with `--release` 4, which does not report a spare, an unread member of two always needs it.
+
+**Tests.** `TestNoEpochStartsBesideOneOfTwoMembersAndItsPossibleSpare` and `TestNoEpochStartsBesideOneOfTwoMembersAndAnUnlistedSpare`.

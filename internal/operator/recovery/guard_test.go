@@ -23,7 +23,7 @@ import (
 // buildSituation has one letter for each node: intact and stopped (i), wiped (w), on a host that does
 // not answer (u), the same but serving (s), or the same but outside the known roster (j).
 func buildSituation(letters string) (guard quorumGuard, plan *Plan) {
-	guard.Theta, plan = chain.DefaultParameters().Theta, &Plan{rosters: make([][]chain.Validator, 1)}
+	guard.Theta, plan = chain.DefaultParameters().Theta, &Plan{rosters: make([][]chain.Validator, 1), hasNoSpare: true}
 	for index, letter := range letters {
 		validator := chain.Validator{ID: chain.ValidatorID(index + 1), Name: fmt.Sprint("n", index)}
 		node := inventory.NodeStatus{Node: inventory.Node{Name: validator.Name, Host: "near:7400", State: inventory.Active}, Health: inventory.HealthStopped}

@@ -95,7 +95,9 @@ type Plan struct {
 
 	// isFromGenesis is set if no disk holds a block, and the empty nodes are forced to be the survivors.
 	isFromGenesis bool
-	branch        Branch
+	// hasNoSpare is Tip.HasNoSpare.
+	hasNoSpare bool
+	branch     Branch
 	// start describes the new epoch.
 	start lineage.Start
 	// knownEpoch is the greatest epoch that an earlier recovery may have written to any disk.
@@ -159,7 +161,7 @@ func BuildPlan(ctx context.Context, disks Disks, parameters chain.Parameters, in
 	if err != nil {
 		return nil, err
 	}
-	plan.rosters, plan.UncheckedSnapshotHeight = tip.Rosters, tip.UncheckedSnapshotHeight
+	plan.rosters, plan.hasNoSpare, plan.UncheckedSnapshotHeight = tip.Rosters, tip.HasNoSpare, tip.UncheckedSnapshotHeight
 	hasRival := slices.ContainsFunc(nodes, func(node Node) bool {
 		return node.Epoch == source.Epoch && node.VerdictEpoch == nil && !input.Branch.contains[node.BlockID]
 	})

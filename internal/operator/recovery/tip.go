@@ -31,6 +31,8 @@ type TipRequest struct {
 type Tip struct {
 	// Rosters holds each roster that the accepted chain has fixed for its next heights.
 	Rosters [][]chain.Validator `json:"rosters"`
+	// HasNoSpare says that none of Rosters has a spare. Release 4 never sets it.
+	HasNoSpare bool `json:"has_no_spare,omitempty"`
 	// ValidCount is the length of the extension's valid prefix. InvalidReason says why it ends early.
 	ValidCount    int    `json:"valid_count"`
 	InvalidReason string `json:"invalid_reason,omitempty"`
@@ -76,7 +78,7 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 			return Tip{}, err
 		}
 	}
-	tip.Rosters = listRosters(builder.state)
+	tip.Rosters, tip.HasNoSpare = listRosters(builder.state), !hasSpare(builder.state)
 	verifier := signature.NewVerifier(d.genesis.Hash, accounts)
 	for _, locked := range request.Extension {
 		block, err := chain.DecodeBlock(locked.Encoded)
@@ -205,4 +207,14 @@ func listRosters(state *execution.State) (rosters [][]chain.Validator) {
 		rosters = append(rosters, state.Roster.ListMembers(max(span.From, state.Height+1)))
 	}
 	return rosters
+}
+
+// hasSpare reports whether one of listRosters has a spare.
+func hasSpare(state *execution.State) bool {
+	for _, span := range state.Roster.ListSpans(state.Height + 1) {
+		if _, isFound := state.Roster.FindSpare(max(span.From, state.Height+1)); isFound {
+			return true
+		}
+	}
+	return false
 }

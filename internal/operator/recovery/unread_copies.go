@@ -50,7 +50,9 @@ func (g quorumGuard) checkNoCopyIsUnread(plan *Plan, read []Node) error {
 	var arguments []string
 	for _, roster := range slices.Concat(plan.rosters, g.listUnreadRosters(plan)) {
 		unread := collections.Filter(roster, func(member chain.Validator) bool { return g.classifyKey(member, read) != keyRead })
-		if !g.MayBeQuorum(len(unread), len(roster)) {
+		// One member of two is a quorum with the spare, which no record of this directory need name.
+		mayUseSpare := len(roster) == 2 && len(unread) == 1 && !plan.hasNoSpare
+		if !mayUseSpare && !g.MayBeQuorum(len(unread), len(roster)) {
 			continue
 		}
 		names := g.addReplacedDisks(roster, plan.intactKeys).listUnreadable()

@@ -55,6 +55,33 @@ func TestNoEpochStartsWhileAnUnreadDiskMayHoldTheOnlyCopy(t *testing.T) {
 	}
 }
 
+func TestNoEpochStartsBesideOneOfTwoMembersAndAnUnlistedSpare(t *testing.T) {
+	for letters, declared := range map[string]string{"iu": "far:7400", "io": chain.ValidatorID(2).String()} {
+		guard, plan, read := buildUnreadSituation(letters)
+		plan.hasNoSpare = false
+		require.ErrorContains(t, guard.checkNoCopyIsUnread(plan, read), "--destroyed "+declared)
+		require.NoError(t, guard.resolveDestroyed([]string{declared}))
+		require.NoError(t, guard.checkNoCopyIsUnread(plan, read))
+	}
+}
+
+func TestRosterThatShrinksFromThreeToTwoHasASpare(t *testing.T) {
+	n := newTestNetwork(t, 0)
+	state := n.states[0].Clone()
+	applyChanges := func(changes ...chain.RosterChange) {
+		block, _ := state.Build(nil, chain.Header{Epoch: 1, Proposer: 1}, changes, nil)
+		_, err := state.Apply(block)
+		require.NoError(t, err)
+	}
+	applyChanges(ListEpochChanges(state, n.genesis.Validators[:3])...)
+	require.False(t, hasSpare(state))
+	applyChanges(chain.RosterChange{Kind: chain.Leave, RequestHeight: state.Height, Validator: n.genesis.Validators[2]})
+	for range n.genesis.Parameters.Depth + 1 {
+		require.True(t, hasSpare(state), "height %d", state.Height)
+		applyChanges()
+	}
+}
+
 func TestThreeOfFiveAreAQuorumOfRelease1(t *testing.T) {
 	guard, plan := buildSituation("iiuuu")
 	require.NoError(t, guard.checkPlan(plan))
