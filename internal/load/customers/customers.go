@@ -43,6 +43,8 @@ var (
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
 	// lostNamePattern matches the result of a failed formula or a narrow column, and a name of which a code page has no character.
 	lostNamePattern   = regexp.MustCompile(`^(#(N/A|NV|[A-Z/0]+!|NAME\?|##+)|\?[? .,-]*\?[ .]*)$`)
+	nullPattern       = regexp.MustCompile(`^(NULL|null|\\N|NaN|<NA>|)$`)
+	floatPattern      = regexp.MustCompile(`^(\d+)\.0$`)
 	addressPattern    = regexp.MustCompile(`^0[xX][0-9a-fA-F]{40}$`)
 	paddedBankPattern = regexp.MustCompile(`^0+(\d+/[0-9A-F]{9})$`)
 )
@@ -71,6 +73,8 @@ type Mapping struct {
 	Path string `json:"-"`
 
 	indexes map[string]uint32
+	// variantIndexes has the customers whose names removeArtifacts changes, by its result.
+	variantIndexes map[string]uint32
 	// earlierCount is the length of Names before the first look-up. Only those customers are also found under
 	// other spellings, so two spellings in the file that introduces them stay two customers.
 	earlierCount int
@@ -153,9 +157,9 @@ func (m *Mapping) FindAccount(name string) (account uint32, exists bool) {
 
 func (m *Mapping) findNormalized(name string) (account uint32, exists bool) {
 	if m.indexes == nil {
-		m.indexes = make(map[string]uint32, len(m.Names))
+		m.indexes, m.variantIndexes = make(map[string]uint32, len(m.Names)), map[string]uint32{}
 		for index, known := range m.Names {
-			m.indexes[known] = uint32(index)
+			m.indexName(uint32(index), known)
 		}
 		for index, known := range m.Names {
 			if canonical := canonicalizeName(known); canonical != known {
@@ -185,6 +189,36 @@ func canonicalizeName(name string) string {
 	return paddedBankPattern.ReplaceAllString(name, "$1")
 }
 
+func (m *Mapping) indexName(account uint32, name string) {
+	m.indexes[name] = account
+	if plain := removeArtifacts(name); plain != name {
+		m.variantIndexes[plain] = account
+	}
+}
+
+// removeArtifacts returns name without the invisible characters around pasted text, and without the .0 of an integer that was stored as a float.
+func removeArtifacts(name string) string {
+	name = strings.TrimFunc(name, func(character rune) bool { return isPadding(character) || unicode.Is(unicode.Cf, character) })
+	if strings.HasSuffix(name, ".0") {
+		return floatPattern.ReplaceAllString(name, "$1")
+	}
+	return name
+}
+
+// checkNewName returns an error if name, which no customer has, may stand for no customer or for an existing one.
+func (m *Mapping) checkNewName(name string) error {
+	plain := removeArtifacts(name)
+	if nullPattern.MatchString(plain) {
+		return errors.New("this marks a missing value, so it may stand for several customers; enter the name, or leave the cell empty")
+	}
+	for _, indexes := range []map[string]uint32{m.indexes, m.variantIndexes} {
+		if account, exists := indexes[plain]; exists {
+			return fmt.Errorf("this differs from the customer %q only in a final .0 or in invisible characters; write both alike", m.Names[account])
+		}
+	}
+	return nil
+}
+
 // GetName returns the name of account's customer, or "".
 func (m *Mapping) GetName(account uint32) string {
 	if int(account) < len(m.Names) {
@@ -205,6 +239,8 @@ func (m *Mapping) AddCustomer(name string) (uint32, error) {
 	}
 	if account, exists := m.findNormalized(name); exists || err != nil {
 		return account, err
+	} else if err := m.checkNewName(name); err != nil {
+		return 0, err
 	}
 	account := uint32(len(m.Names))
 	for ; ; account++ {
@@ -233,7 +269,8 @@ func (m *Mapping) AddCustomer(name string) (uint32, error) {
 func (m *Mapping) setName(account uint32, name string) {
 	name = strings.Clone(name) // A field shares its row's memory.
 	m.Names = append(m.Names, make([]string, max(0, int(account)+1-len(m.Names)))...)
-	m.Names[account], m.indexes[name] = name, account
+	m.Names[account] = name
+	m.indexName(account, name)
 }
 
 // CheckName returns an error if the mapping gives account to another customer, or name another account.

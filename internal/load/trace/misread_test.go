@@ -396,3 +396,37 @@ func TestHeaderWithAMultiplierIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
+	for header, expected := range map[string]string{
+		"amountCents": "--scale", "amountUSDCents": "--scale", "Betrag in Cent": "--scale", "amountInThousands": "multiplier", "amount kEUR": "multiplier",
+		"recentAmount": "", "amountCentral": "", "netUSD": "", "paymentAmountEUR": "",
+	} {
+		_, _, err := importExport(t, "from,to,"+header+"\na,b,1000\n", ImportOptions{AmountColumn: header})
+		if expected == "" {
+			assert.NoError(t, err, header)
+		} else {
+			assert.ErrorContains(t, err, expected, header)
+		}
+	}
+}
+
+func TestNewNameThatIsMissingOrAnotherCustomersIsRefused(t *testing.T) {
+	for _, test := range []struct{ earlierName, name, expected string }{
+		{"b", "NULL", "missing value"}, {"b", `\N`, "missing value"}, {"b", "\u200b", "missing value"},
+		{"1043", "1043.0", `customer "1043"`}, {"1043.0", "1043", `customer "1043.0"`},
+		{"Bob", "Bob\u200e", `customer "Bob"`}, {"Bob\u200b", "Bob\u200e", `customer "Bob\u200b"`},
+		{"b", "Null", ""}, {"1043.0", "1043.0", ""}, {"v1", "v1.0", ""},
+	} {
+		const header = "from,to,amount\n"
+		earlierRow, row, directory := "a,"+test.earlierName+",5\n", "a,"+test.name+",5\n", t.TempDir()
+		require.NoError(t, loadFile(t, directory, header+earlierRow))
+		for _, err := range []error{loadFile(t, directory, header+row), loadFile(t, t.TempDir(), header+earlierRow+row)} {
+			if test.expected == "" {
+				assert.NoError(t, err, test.name)
+			} else {
+				assert.ErrorContains(t, err, test.expected, test.name)
+			}
+		}
+	}
+}

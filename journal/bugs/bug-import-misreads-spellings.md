@@ -1,0 +1,13 @@
+# `trace import` misread units in camel case, and split or invented customers
+
+**Found by** a tester (a model). Release 4 has it too.
+
+**Symptom.** The import exited with 0. Under `amountCents` or `Betrag in Cent` each amount was 100 times too high, and under `amountInThousands` 1,000 times too low. `1043.0` from pandas and `1043` became two customers, as did a name with and without a final U+200B. A missing receiver that was written `NULL` became a customer.
+
+**Cause.** The patterns for a header needed a separator around each word, and lacked the singular. Nothing checked a new name for those artifacts.
+
+**Fix.** A header is also matched with its camel case split. A new name is refused if it marks a missing value, or differs from a customer's only in such an artifact. Stored customers keep their names, and files that use one spelling throughout are imported as before.
+
+**Cost.** No new customer can be named `NULL`, `null`, `\N`, `NaN` or `<NA>`, or `7.0` beside `7`.
+
+**Tests.** `TestUnitInACamelCaseHeaderIsRefused` and `TestNewNameThatIsMissingOrAnotherCustomersIsRefused`.
