@@ -440,6 +440,8 @@ func (w *world) removeHost(random *rand.Rand, host *computer) {
 		host.isListed.Store(false)
 		w.retireHost(host)
 	}
+	recordDeletions := w.trackSupersededCopies(host)
+	defer recordDeletions()
 	if w.operate(random, planned) {
 		w.checkLastCopies()
 		forgetHost()
@@ -451,8 +453,25 @@ func (w *world) removeHost(random *rand.Rand, host *computer) {
 				w.checkLastCopies()
 				forgetHost()
 			}
+		}, recordDeletions)
+	})
+}
+
+// trackSupersededCopies finds the other machines' copies of the nodes that run on host. Once a removal of host has
+// deleted a drained node, nothing else shows that its copies are no nodes, so the returned function records that.
+func (w *world) trackSupersededCopies(host *computer) (recordDeletions func()) {
+	copies := filterSlice(w.listNodeDirectories(), func(directory nodeDirectory) bool {
+		return directory.machine != host && directory.instance != "" && slices.ContainsFunc(w.listRunningNodes(), func(running *nodeProcess) bool {
+			return running.config.Name == directory.name && running.Machine == host.Machine
 		})
 	})
+	return func() {
+		for _, directory := range copies {
+			if !statefile.Exists(filepath.Join(host.directory, "nodes", directory.name, "record.json")) {
+				w.supersededInstances.Store(directory.instance, true)
+			}
+		}
+	}
 }
 
 // isHostRecorded reads the directory of operator.

@@ -186,23 +186,7 @@ func (w *world) returnReplacedHost(random *rand.Rand) {
 	w.restoreHealth()
 	w.changeEpisode(func(e *episodeState) { e.actionCount = 1 })
 	w.sleep(copyLossDelay)
-	unused := filterSlice(w.listNodeDirectories(), func(directory nodeDirectory) bool {
-		return directory.machine == spare && directory.instance != "" && slices.ContainsFunc(w.listRunningNodes(), func(running *nodeProcess) bool {
-			return running.config.Name == directory.name && running.Machine == repaired.Machine
-		})
-	})
-	// Once the removal has deleted a drained copy, nothing else shows that the spare's copy is no node.
-	recordDeletions := func() {
-		for _, directory := range unused {
-			if !statefile.Exists(filepath.Join(repaired.directory, "nodes", directory.name, "record.json")) {
-				w.supersededInstances.Store(directory.instance, true)
-			}
-		}
-	}
 	w.removeHost(random, repaired)
-	if recordDeletions(); repaired.isListed.Load() { // The remedies repeat the removal.
-		w.changeEpisode(func(e *episodeState) { e.unfinishedCommands = append(e.unfinishedCommands, recordDeletions) })
-	}
 }
 
 // loseStateFile deletes the network.json of the first operator. 'up' or 'attach' rebuilds it.
