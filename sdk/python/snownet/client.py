@@ -13,7 +13,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
 from typing import Self, TypeVar
-from urllib.parse import urlencode
+from urllib.parse import urlencode, urlsplit
 
 import httpcore
 
@@ -257,9 +257,11 @@ class Client:
             raise PositionResetError
         url += "?" + urlencode({name: value for name, value in (query | {"position": checked}).items() if value})
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+        # httpcore's own Host header lacks the brackets of an IPv6 address.
+        headers = [("Host", urlsplit(url).netloc.rpartition("@")[2]), *self._headers]
         start_timeout(timeout)
         try:
-            with pool.stream(method, url, headers=self._headers, content=content) as response:
+            with pool.stream(method, url, headers=headers, content=content) as response:
                 if response.status != 200:
                     raise _parse_error(response)
                 for line in _read_lines(response) if "follow" in query else [response.read()]:

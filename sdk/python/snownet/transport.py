@@ -1,5 +1,6 @@
 """HTTP connections whose timeout bounds a whole exchange, instead of each read."""
 
+import socket
 import ssl
 import time
 from contextvars import ContextVar
@@ -44,7 +45,19 @@ class _DeadlineStream(httpcore.NetworkStream):
 
 class _DeadlineBackend(httpcore.SyncBackend):
     def connect_tcp(self, host: str, port: int, timeout: float | None = None, local_address: str | None = None, socket_options: Any = None) -> httpcore.NetworkStream:
-        return _DeadlineStream(super().connect_tcp(host, port, _get_remaining_time(), local_address, socket_options))
+        """Gives each address of `host` a share of the remaining time, at least a quarter, so that a silent one leaves time for the next."""
+        try:
+            addresses = [socket.getnameinfo(entry[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0] for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+        except OSError as error:
+            raise httpcore.ConnectError(error) from error
+        failures: list[Exception] = []
+        for index, address in enumerate(addresses):
+            try:
+                return _DeadlineStream(super().connect_tcp(address, port, _get_remaining_time() / min(len(addresses) - index, 4), local_address, socket_options))
+            except (httpcore.ConnectError, httpcore.ConnectTimeout) as error:
+                failures.append(error)
+        # Only a timeout gives the next attempt more time.
+        raise max(failures, key=lambda failure: isinstance(failure, httpcore.ConnectTimeout))
 
 
 def create_pool(ssl_context: ssl.SSLContext) -> httpcore.ConnectionPool:

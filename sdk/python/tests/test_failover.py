@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import socket
 import sys
 import tempfile
 import threading
@@ -11,6 +12,7 @@ import unittest
 import warnings
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest import mock
 
 from snownet import ChainReplacedError, Client, FileNonceStore, OutcomeUnknownError, Payout, RefusedError, Signer
 
@@ -29,6 +31,7 @@ class FailoverTest(unittest.TestCase):
         self.paths = paths = []
 
         self.client_ports = client_ports = []
+        self.host_headers = host_headers = []
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -37,6 +40,7 @@ class FailoverTest(unittest.TestCase):
                 client_ports.append(self.client_address[1])
                 self.rfile.read(int(self.headers["Content-Length"]))
                 paths.append(self.path)
+                host_headers.append(self.headers["Host"])
                 status, document = answers[int(self.path.split("/")[1])]
                 self.send_response(status)
                 self.send_header("Content-Length", len(body := json.dumps(document).encode()))
@@ -49,7 +53,29 @@ class FailoverTest(unittest.TestCase):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
+        self.server_address = server.server_address
         return self.enterContext(Client([f"http://127.0.0.1:{server.server_port}/{index}" for index in range(len(answers))], **options))
+
+    def test_silent_first_address_of_a_name_is_skipped(self):
+        self.connect_client(ACCEPTED)
+        # One connection fills the backlog, and the kernel then drops each further SYN.
+        silent_address = self.enterContext(socket.create_server(("127.0.0.2", self.server_address[1]), backlog=0)).getsockname()
+        self.enterContext(socket.create_connection(silent_address))
+        resolve = socket.getaddrinfo
+
+        def resolve_test_name(host, *arguments, **options):
+            hosts = ["127.0.0.2", "127.0.0.1"] if host == "nodes.test" else [host]
+            return [entry for numeric_host in hosts for entry in resolve(numeric_host, *arguments, **options)]
+
+        with mock.patch("socket.getaddrinfo", resolve_test_name), Client([f"http://nodes.test:{self.server_address[1]}/0"]) as client:
+            self.assertEqual(client.submit_transaction(TRANSFER).status, "accepted")
+
+    def test_host_header_has_the_brackets_of_an_ipv6_address(self):
+        self.connect_client(ACCEPTED)
+        # The machine may lack IPv6.
+        with mock.patch("socket.getaddrinfo", return_value=socket.getaddrinfo(*self.server_address, type=socket.SOCK_STREAM)), Client(["http://[::1]:80/0"]) as client:
+            client.submit_transaction(TRANSFER)
+        self.assertEqual(set(self.host_headers), {"[::1]:80"})
 
     def test_minority_cannot_refuse_or_refute(self):
         for faulty in (BAD_SIGNATURE, CHAIN_REPLACED, UNCONFIRMED, PROXY_ERROR, PENDING):

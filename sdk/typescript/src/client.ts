@@ -5,7 +5,7 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Agent, type Dispatcher, request } from "undici";
+import { Agent, buildConnector, type Dispatcher, request } from "undici";
 import { ChainReplacedError, OutcomeUnknownError, RefusedError, SnownetError, UnavailableError } from "./errors.js";
 import { PositionTracker } from "./position.js";
 import { parseAccount, parseNetwork, parseResult, parseStatementPage } from "./responses.js";
@@ -93,6 +93,8 @@ export class Client {
   readonly #agent: Agent;
   readonly #attemptSlots = new Semaphore(MAX_CONCURRENT_ATTEMPTS);
   #preferredIndex = 0;
+  /** The timeout of the latest attempt. Only this ends a socket that is still connecting, which keeps the process alive. */
+  #connectTimeoutMs = FIRST_ATTEMPT_TIMEOUT_MS;
   /** @internal The number of acknowledged chain replacements. While it is constant, every position is on one chain. */
   resetCount = 0;
 
@@ -108,7 +110,8 @@ export class Client {
     this.#tracker = new PositionTracker(position);
     this.#timeoutMs = timeoutMs;
     this.#headers = { "content-type": "application/json", ...(token === undefined ? {} : { authorization: `Bearer ${token.trim()}` }) };
-    this.#agent = new Agent({ connect: { ca: caFile === undefined ? undefined : readFileSync(caFile), timeout: FIRST_ATTEMPT_TIMEOUT_MS } });
+    const ca = caFile === undefined ? undefined : readFileSync(caFile);
+    this.#agent = new Agent({ connect: (options, callback) => buildConnector({ ca, timeout: this.#connectTimeoutMs })(options, callback) });
   }
 
   /** Ends the connections. Calls that are in progress fail. */
@@ -246,6 +249,7 @@ export class Client {
     let timer = startTimer(timeoutMs);
     try {
       const method = body === undefined ? "GET" : "POST";
+      this.#connectTimeoutMs = timeoutMs;
       // undici obeys the signal only once the request has a connection, which it may never get.
       const aborted = new Promise<never>((_, reject) => controller.signal.addEventListener("abort", () => reject(controller.signal.reason)));
       const sent = request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
@@ -268,7 +272,8 @@ export class Client {
     } catch (error) {
       if (error instanceof AttemptError) throw error;
       if (this.#agent.destroyed) throw new SnownetError("the client is closed");
-      throw new AttemptError(`${error}`, { mayTakeEffect: (error as NodeJS.ErrnoException).syscall !== "connect", isTimeout: controller.signal.aborted });
+      const { syscall, code } = error as NodeJS.ErrnoException;
+      throw new AttemptError(`${error}`, { mayTakeEffect: syscall !== "connect", isTimeout: controller.signal.aborted || code === "UND_ERR_CONNECT_TIMEOUT" });
     } finally {
       clearTimeout(timer);
       controller.abort();

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import dns from "node:dns";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
 import { createServer } from "node:http";
@@ -98,6 +99,16 @@ test("a call and close() end although the first connection closes before undici 
     console.log((await client.submitTransaction(${JSON.stringify(TRANSFER)})).status);
     await client.close();`;
   assert.equal(execFileSync(process.execPath, ["--input-type=module", "--eval", script], { encoding: "utf8" }), "accepted\n");
+});
+
+test("a connection that takes longer than the first attempt succeeds", async (t) => {
+  const server = createServer((_, response) => response.end(JSON.stringify(OUTCOME)));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Client([`http://node.test:${(server.address() as AddressInfo).port}`]);
+  t.after(() => client.close().then(() => server.close()));
+  const lookup = dns.lookup;
+  t.mock.method(dns, "lookup", (_: string, options: dns.LookupOptions, callback: () => void) => setTimeout(() => lookup("127.0.0.1", options, callback), 2700));
+  assert.equal((await client.submitTransaction(TRANSFER)).status, "accepted");
 });
 
 test("a token is not sent in plain text", () => {
