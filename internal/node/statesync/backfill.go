@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// recentHistoryBytes is how much one run of a node that is not an archive backfills: about
-	// 760,000 transfers. Older look-ups go through peers.
+	// recentHistoryBytes is how much one run of a node that is not an archive backfills, and the size up to which
+	// it extends its history downwards: about 760,000 transfers. Older look-ups go through peers.
 	recentHistoryBytes = 64 << 20
 	// maxRequestsPerSurvey spreads a long backfill over the network, and finds the peers that still
 	// hold the heights that it has reached.
@@ -38,7 +38,8 @@ type Backfiller struct {
 	client         *Client
 	history        *history.History
 	bytesPerSecond float64
-	storedBytes    int64
+	// maxRecentBytes is recentHistoryBytes, except in tests.
+	maxRecentBytes, storedBytes int64
 	// surveysWithoutHolder counts the consecutive runs in which no peer held a gap.
 	surveysWithoutHolder int
 	lostRanges           atomic.Pointer[[]interval.Range]
@@ -52,7 +53,7 @@ type Backfiller struct {
 
 // NewBackfiller returns a Backfiller that stores at most bytesPerSecond on an archive node.
 func NewBackfiller(client *Client, history *history.History, bytesPerSecond float64) *Backfiller {
-	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond, copyRequests: make(chan copyRequest, maxCopyRequests)}
+	b := &Backfiller{client: client, history: history, bytesPerSecond: bytesPerSecond, maxRecentBytes: recentHistoryBytes, copyRequests: make(chan copyRequest, maxCopyRequests)}
 	b.lostRanges.Store(new([]interval.Range))
 	return b
 }
@@ -120,9 +121,19 @@ func (r *backfillRun) isRepair(gap interval.Range) bool {
 	return gap.Last-gap.First < maxRepairBlocks && slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.Last+1 == gap.First })
 }
 
+// getRemainingBytes returns how much of gap a node that is not an archive may still fill. Below its oldest block, all that
+// it stores counts, or each restart would download as much again.
+func (r *backfillRun) getRemainingBytes(gap interval.Range) int64 {
+	usedBytes := r.storedBytes
+	if !slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.First < gap.First }) {
+		usedBytes = max(usedBytes, r.history.SumBlockBytesAbove(gap.Last))
+	}
+	return max(0, r.maxRecentBytes-usedBytes)
+}
+
 func (r *backfillRun) findNextGap() (interval.Range, bool) {
-	hasBudget := r.isArchive || r.storedBytes < recentHistoryBytes && r.surveysWithoutHolder < maxSurveysWithoutHolder
 	for _, gap := range r.history.ListBackfillRanges() {
+		hasBudget := r.isArchive || r.getRemainingBytes(gap) > 0 && r.surveysWithoutHolder < maxSurveysWithoutHolder
 		if gap.First <= min(gap.Last, r.maxHeight) && (hasBudget || r.isRepair(gap)) {
 			return interval.Range{First: gap.First, Last: min(gap.Last, r.maxHeight)}, true
 		}
@@ -171,7 +182,7 @@ func (r *backfillRun) recordProgress(now time.Time, gap interval.Range) {
 	if remainingBlocks := gap.Last - gap.First + 1; r.isArchive {
 		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+remainingBlocks)
 	} else if r.meanBlockSize > 0 {
-		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+min(remainingBlocks, uint64(max(0, recentHistoryBytes-r.storedBytes)/r.meanBlockSize)))
+		r.progress.recordHeights(now, r.storedBlocks, r.storedBlocks+min(remainingBlocks, uint64(r.getRemainingBytes(gap)/r.meanBlockSize)))
 	}
 }
 

@@ -202,6 +202,23 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	require.Empty(t, backfiller.ListLostRanges())
 }
 
+func TestRestartExtendsOnlyAHistoryThatIsTooShort(t *testing.T) {
+	network, c := newTestNetwork(t), newTestChain(19, 0)
+	network.addArchive(c, interval.Range{First: 1, Last: 19})
+	network.addPeer(c, 1, 19)
+	node := network.addPeer(c, 9, 19)
+	node.registerPeers()
+	heldBytes := node.storage.History.SumBlockBytesAbove(0)
+	restartWithLimit := func(maxRecentBytes int64) (firstHeight uint64) {
+		backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
+		backfiller.maxRecentBytes = maxRecentBytes
+		require.NoError(t, backfiller.FillGaps(t.Context(), false))
+		return node.storage.History.GetNewestRange().First
+	}
+	require.EqualValues(t, 9, restartWithLimit(heldBytes))
+	require.Less(t, restartWithLimit(heldBytes+1), uint64(9))
+}
+
 func TestDamagedBlockIsRepairedAfterBackfillHasEnded(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
 	network.addArchive(c, interval.Range{First: 1, Last: 19})

@@ -1,0 +1,14 @@
+# Each restart downloaded another 64 MiB of old blocks
+
+Found by a model that ran a rolling upgrade of 2,000 validators at 5,000 transfers/s, on a chain of 52 million.
+
+**Symptom.** Every restarted node backfilled 68 MB, 136 GB in all, although each held about 250 MB. In that rollout, 2,770 of 273,564 transfers took over 2 s, and up to 3,077 ms,
+while all validators wrote a snapshot. That the backfill caused the delay is an inference.
+
+**Cause.** The limit of a node that is not an archive counted only the downloads of its process.
+
+**Fix.** For the gap below its oldest block, the limit counts the blocks that the node stores. Gaps between stored blocks are filled as before.
+
+**Cost.** Restarts no longer lengthen such a node's history, so its look-ups of older blocks keep going through peers.
+
+**Test.** `TestRestartExtendsOnlyAHistoryThatIsTooShort`.
