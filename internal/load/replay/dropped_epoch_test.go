@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,11 @@ func TestGeneratorOnAnAgentIgnoresADroppedEpoch(t *testing.T) {
 	network.mutex.Lock()
 	stalled := api.State{AcceptedHeight: network.height, BlockID: network.headID, Health: client.HealthStalled, ServesReads: true}
 	network.mutex.Unlock()
-	network.nodes[0].server.PublishState(stalled)
+	options.ReportProgress = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "if this replay is interrupted") { // The look-ups before it need confirmed answers.
+			network.nodes[0].server.PublishState(stalled)
+		}
+	}
 	options.DrainTimeout = time.Second
 	summary, err := Run(t.Context(), recoveredNetwork{network}, options)
 	require.NoError(t, err)

@@ -65,9 +65,11 @@ type fakeNetwork struct {
 	uses   map[chain.NonceKey]chain.NonceUse
 	// isStalled stops blocks, and acceptsRivals plants a bug that accepts every transfer.
 	isStalled, acceptsRivals bool
-	bottleneck               string
-	headID                   chain.Hash
-	format                   chain.FormatVersion
+	// reportedHealth, unless empty, is the health in every node's status.
+	reportedHealth string
+	bottleneck     string
+	headID         chain.Hash
+	format         chain.FormatVersion
 	// prunedHeight is the greatest height whose nonce uses are pruned.
 	prunedHeight uint64
 	// lookupHeightError plants a bug: it is added to the height of each look-up.
@@ -289,7 +291,7 @@ func (n *fakeNode) GetStatus() client.Status {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return client.Status{
-		Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: client.HealthServing, AcceptedHeight: n.height, Bottleneck: n.bottleneck, Epoch: new(n.epoch),
+		Name: n.record.Name, GenesisHash: n.genesis.Hash.String(), Health: cmp.Or(n.reportedHealth, client.HealthServing), AcceptedHeight: n.height, Bottleneck: n.bottleneck, Epoch: new(n.epoch),
 		ChainView: client.ChainView{Position: client.Position{Height: n.height, BlockID: n.headID.String(), Epoch: n.epoch}},
 		Rules:     &client.RuleStatus{InForce: uint8(n.ruleVersion)},
 	}

@@ -1,12 +1,14 @@
 package replay
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/payments/ledger"
@@ -158,4 +160,19 @@ func TestKeepNoncesReportsARowWhoseNonceAnotherCommandClosed(t *testing.T) {
 	summary, _ := network.runLoad(t.Context(), options)
 	require.ErrorContains(t, summary.Check(), "1 payments of the trace were not made")
 	require.Contains(t, network.reconcileResults(network.replayTrace(t.Context(), contents, options)).Format(), "row 0: expected accepted, but on the chain it is absent")
+}
+
+// A stalled node may lack the blocks in which a replay of the other kind has paid the rows.
+func TestRowsWithNoncesAreNotComparedWithAStalledNodesChain(t *testing.T) {
+	t.Parallel()
+	network, tracePath := startFakeNetwork(t, 1, 10, 1000), writeTrace(t, traceHeader+"0,0,1,1,0\n200,2,1,5,3\n")
+	cut, _ := network.runLoad(t.Context(), Options{TracePath: tracePath, Duration: cutDuration})
+	network.waitUntil(func() bool { network.reportedHealth = client.HealthStalled; return true })
+	for _, options := range []Options{{TracePath: writeTrace(t, traceHeader+"0,3,1,7,9\n"), KeepNonces: true}, {ResumePath: cut.ManifestPath, Duration: time.Second}} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := Run(ctx, network, options)
+		cancel()
+		require.Error(t, err)
+		require.EqualValues(t, 1, network.sumPaidAmounts())
+	}
 }

@@ -103,8 +103,8 @@ func newRun(network ledgerclient.Network, options Options) (_ *run, err error) {
 }
 
 // readLeasedAccounts returns the accounts of r.lease as they are at r.startHeight or later.
-func (r *run) readLeasedAccounts(ctx context.Context) (ledgerclient.AccountTable, error) {
-	reader, err := r.ledger.OpenReader(ctx)
+func (r *run) readLeasedAccounts(ctx context.Context, openReader func(context.Context) (*ledgerclient.Reader, error)) (ledgerclient.AccountTable, error) {
+	reader, err := openReader(ctx)
 	if err != nil {
 		return ledgerclient.AccountTable{}, err
 	}
@@ -124,7 +124,7 @@ func (r *run) prepareGeneratedLoad(ctx context.Context) error {
 	if r.lease, err = r.ledger.Acquire(ctx, "replay", blocks...); err != nil {
 		return err
 	}
-	table, err := r.readLeasedAccounts(ctx)
+	table, err := r.readLeasedAccounts(ctx, r.ledger.OpenReader)
 	if err != nil {
 		return err
 	}

@@ -41,9 +41,13 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	if r.lease, err = r.ledger.AcquireForTrace(ctx, accounts, numberedAccounts, !r.options.KeepNonces); err != nil {
 		return err
 	}
-	current, err := r.readLeasedAccounts(ctx)
+	openReader := r.ledger.OpenReader
+	if r.options.KeepNonces || r.isResumed() {
+		openReader = r.ledger.OpenServingReader // A stalled node may lack the blocks in which an earlier run has paid a row.
+	}
+	current, err := r.readLeasedAccounts(ctx, openReader)
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if r.options.Ordered {
 		r.currentAccounts = ledgerclient.AccountTable{Balances: slices.Clone(current.Balances), NextNonces: current.NextNonces}

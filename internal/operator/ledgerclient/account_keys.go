@@ -101,7 +101,7 @@ func (c *Client) ListHeldAccounts(ctx context.Context) (accountset.Set, error) {
 
 // ListReplacedAccounts returns the accounts whose keys a block has replaced. It needs a node that reaches a quorum.
 func (c *Client) ListReplacedAccounts(ctx context.Context) (accountset.Set, error) {
-	reader, err := c.openReader(ctx, true)
+	reader, err := c.OpenServingReader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (c *Client) NeedsOpeningKey(ctx context.Context, index uint32) (bool, error
 
 // findEarlierChange returns the Receipt of an accepted account change that has had the effect of change, or nil.
 func (c *Client) findEarlierChange(ctx context.Context, change chain.Payment) (*Receipt, error) {
-	reader, err := c.openReader(ctx, true)
+	reader, err := c.OpenServingReader(ctx)
 	if err != nil {
 		return nil, err
 	}

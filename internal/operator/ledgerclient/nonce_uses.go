@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
 
@@ -89,12 +90,15 @@ func (c *Client) lookUpNonce(ctx context.Context, reader *Reader, nodeIndex int,
 	return use, err
 }
 
-// readTransfer returns the zero Result if the node does not hold the transfer, and its nonce is unused.
+// readTransfer returns the zero Result if the node does not hold the transfer, and its nonce is unused. An outcome that a
+// stalled node cannot confirm is an error.
 func (r *Reader) readTransfer(ctx context.Context, nodeIndex int, id string) (client.Result, error) {
 	return readWithFailover(ctx, r, nodeIndex, func(ctx context.Context, node *client.Client) (client.Result, error) {
 		result, err := node.GetTransfer(ctx, id)
 		if client.HasCode(err, client.CodeNotFound) {
 			return client.Result{}, nil
+		} else if result.Reason == client.ReasonUnconfirmed {
+			return client.Result{}, errors.New(result.Message)
 		}
 		return result, err
 	})

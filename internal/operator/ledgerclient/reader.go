@@ -57,8 +57,11 @@ func (n probedNode) isServing() bool { return client.IsServing(n.status.Health) 
 // directory got an answer. It fails at once if the network is stopped.
 func (c *Client) OpenReader(ctx context.Context) (*Reader, error) { return c.openReader(ctx, false) }
 
-// openReader with needsServing also waits for a node that reaches a quorum. Any other may lack
-// the transfers of other clients.
+// OpenServingReader is OpenReader for a node that reaches a quorum. Any other may lack the transfers of other clients.
+func (c *Client) OpenServingReader(ctx context.Context) (*Reader, error) {
+	return c.openReader(ctx, true)
+}
+
 func (c *Client) openReader(ctx context.Context, needsServing bool) (*Reader, error) {
 	for deadline, isFirst := time.Now().Add(readTimeout), true; ; isFirst = false {
 		nodes, err := c.probeNodes(ctx, probeCount)
@@ -265,7 +268,7 @@ func (r *Reader) ReadAccounts(ctx context.Context, accounts accountset.Set) (Acc
 
 // ListFundedAccounts returns those of accounts that hold money. It needs a node that reaches a quorum.
 func (c *Client) ListFundedAccounts(ctx context.Context, accounts accountset.Range) (accountset.Set, error) {
-	reader, err := c.openReader(ctx, true)
+	reader, err := c.OpenServingReader(ctx)
 	if err != nil {
 		return nil, err
 	}

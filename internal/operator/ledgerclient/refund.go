@@ -101,7 +101,7 @@ func (l *Lease) computeRefunds(ctx context.Context) (refunds []client.Payment, e
 	if err != nil || len(payments) == 0 {
 		return nil, err
 	}
-	reader, err := l.client.openReader(ctx, true)
+	reader, err := l.client.OpenServingReader(ctx)
 	if err != nil {
 		return nil, err
 	}

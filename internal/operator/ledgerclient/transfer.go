@@ -145,7 +145,7 @@ func (l *Lease) sendWithChosenNonce(ctx context.Context, payment, requested chai
 }
 
 func (l *Lease) chooseNonce(ctx context.Context, index uint32) (uint64, error) {
-	reader, err := l.client.openReader(ctx, true)
+	reader, err := l.client.OpenServingReader(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,13 @@
+# `replay --keep-nonces` or `--resume` paid rows twice if it started during a stall
+
+**Found by** a tester (a model), on real processes. Release 4 has it too.
+
+**Symptom.** A renumbered replay had paid a trace. `--keep-nonces` is then refused, but while two of four nodes were down it started, paid every row again after the stall, and exited with 0. After a restore, a `--resume` did the same, or wrote results in which `reconcile` called paid rows absent.
+
+**Cause.** The Go client reports a stalled node's outcome as `pending`, and the look-up of a nonce took that for "unused". So every guard saw an empty history. A stalled node can also lack the blocks that paid the rows.
+
+**Fix.** Such an outcome is a failed read, which is retried. That also covers the refunds of `check`. `--keep-nonces` and `--resume` read their accounts only from a node that reaches a quorum.
+
+**Cost.** Those two replays fail, with nothing sent, if a stall outlasts their first 15 s.
+
+**Tests.** `TestUsedNonceIsNotReportedUnusedByAStalledNode` and `TestRowsWithNoncesAreNotComparedWithAStalledNodesChain`. `TestGeneratorOnAnAgentIgnoresADroppedEpoch` reached its generator only through this bug. Its node now stalls after the look-ups, and its assertions are unchanged.
