@@ -8,6 +8,8 @@
 
 **Fix.** An attempt ends at its own timeout, whatever undici does, and the next one opens another connection. `close()` no longer waits for the sockets' close events, one of which had already passed.
 
+Another tester (a model) found that the first version ended the process with an unhandled rejection if `request` threw at once, as for an invalid URL.
+
 **Cost.** That first attempt takes its 1.5 s.
 
-**Test.** "a call and close() end although the first connection closes before undici has its parser".
+**Tests.** "a call and close() end although the first connection closes before undici has its parser", and "an endpoint that is no valid URL leaves no unhandled rejection".

@@ -250,9 +250,9 @@ export class Client {
     try {
       const method = body === undefined ? "GET" : "POST";
       this.#connectTimeoutMs = timeoutMs;
+      const sent = request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
       // undici obeys the signal only once the request has a connection, which it may never get.
       const aborted = new Promise<never>((_, reject) => controller.signal.addEventListener("abort", () => reject(controller.signal.reason)));
-      const sent = request(url, { method, query: parameters, body, headers: this.#headers, dispatcher: this.#agent, signal: controller.signal });
       const response = await Promise.race([sent, aborted]);
       if (response.statusCode !== 200) throw await parseError(response);
       // The abort below raises an error after the loop has stopped listening.

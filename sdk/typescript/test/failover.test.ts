@@ -111,6 +111,12 @@ test("a connection that takes longer than the first attempt succeeds", async (t)
   assert.equal((await client.submitTransaction(TRANSFER)).status, "accepted");
 });
 
+test("an endpoint that is no valid URL leaves no unhandled rejection", async () => {
+  const client = new Client(["http://127.0.0.1:undefined"], { timeoutMs: 300 });
+  await assert.rejects(client.getNetwork(), { name: "UnavailableError" });
+  await client.close();
+});
+
 test("a token is not sent in plain text", () => {
   assert.throws(() => new Client(["http://127.0.0.1:1"], { token: "secret" }), /https:/);
 });
