@@ -3,6 +3,7 @@
 // An answer counts only if it proves itself: it comes from a confirmed node, at the request's position or later, and names what was
 // asked for. An error counts only if it is a node's own document. Anything else is a failed attempt, which may have taken effect.
 import { readFileSync } from "node:fs";
+import type { Socket } from "node:net";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Agent, buildConnector, type Dispatcher, request } from "undici";
@@ -93,7 +94,9 @@ export class Client {
   readonly #agent: Agent;
   readonly #attemptSlots = new Semaphore(MAX_CONCURRENT_ATTEMPTS);
   #preferredIndex = 0;
-  /** The timeout of the latest attempt. Only this ends a socket that is still connecting, which keeps the process alive. */
+  /** The agent knows only the sockets that have connected. */
+  readonly #sockets = new Set<Socket>();
+  /** The timeout of the latest attempt. */
   #connectTimeoutMs = FIRST_ATTEMPT_TIMEOUT_MS;
   /** @internal The number of acknowledged chain replacements. While it is constant, every position is on one chain. */
   resetCount = 0;
@@ -111,13 +114,20 @@ export class Client {
     this.#timeoutMs = timeoutMs;
     this.#headers = { "content-type": "application/json", ...(token === undefined ? {} : { authorization: `Bearer ${token.trim()}` }) };
     const ca = caFile === undefined ? undefined : readFileSync(caFile);
-    this.#agent = new Agent({ connect: (options, callback) => buildConnector({ ca, timeout: this.#connectTimeoutMs })(options, callback) });
+    const connect: buildConnector.connector = (options, callback) => {
+      // The connector returns its socket, although its type does not say so.
+      const socket = buildConnector({ ca, timeout: this.#connectTimeoutMs })(options, callback) as unknown as Socket;
+      this.#sockets.add(socket.once("close", () => this.#sockets.delete(socket)));
+    };
+    this.#agent = new Agent({ connect });
   }
 
   /** Ends the connections. Calls that are in progress fail. */
   async close(): Promise<void> {
-    // This destroys the sockets at once. Its promise never settles if undici has missed the close event of one.
+    // This promise never settles if undici has missed the close event of a socket.
     this.#agent.destroy().catch(() => {});
+    // Only an error cancels the timer of a socket that is still connecting.
+    for (const socket of this.#sockets) socket.destroy(new SnownetError("the client is closed"));
   }
 
   /** A block whose chain contains every answer so far. Store it with the answers. */

@@ -6,7 +6,7 @@ import dns from "node:dns";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { AddressInfo, Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
 import { ChainReplacedError, Client, type ClientOptions, FileNonceStore, OutcomeUnknownError, Signer } from "snownet";
@@ -109,6 +109,20 @@ test("a connection that takes longer than the first attempt succeeds", async (t)
   const lookup = dns.lookup;
   t.mock.method(dns, "lookup", (_: string, options: dns.LookupOptions, callback: () => void) => setTimeout(() => lookup("127.0.0.1", options, callback), 2700));
   assert.equal((await client.submitTransaction(TRANSFER)).status, "accepted");
+});
+
+test("close() ends a socket that is still connecting", async (t) => {
+  const client = new Client(["http://node.test:1"]);
+  const lookupStarted = new Promise((resolve) => t.mock.method(dns, "lookup", resolve));
+  const sockets: Socket[] = [];
+  const addSocket = (message: unknown) => sockets.push((message as { socket: Socket }).socket);
+  subscribe("net.client.socket", addSocket);
+  const rejected = assert.rejects(client.getNetwork(), /closed/);
+  await lookupStarted;
+  unsubscribe("net.client.socket", addSocket);
+  await client.close();
+  assert.deepEqual(sockets.map((socket) => socket.destroyed), [true]);
+  await rejected;
 });
 
 test("an endpoint that is no valid URL leaves no unhandled rejection", async () => {
