@@ -42,7 +42,7 @@ func (r *run) recordUnfinished(ctx context.Context, recorded *recordedLoad) erro
 	if !own.KeepsNonces {
 		for account := range senders.All() {
 			lastNonce := recorded.nextNonces[account] - 1 + recorded.trace.Senders[account].ImplicitCount
-			own.NonceRanges = append(own.NonceRanges, [2]uint64{recorded.firstNonces[account], lastNonce})
+			own.AppendNonceRange(recorded.firstNonces[account], lastNonce)
 		}
 	}
 	// With kept nonces, either proveNonePending has just reached all agents, or no row can have a renumbered twin.
@@ -102,12 +102,12 @@ func (r *run) proveNonePending(ctx context.Context, senders map[uint32]bool) err
 // proveNoncesUsed fails unless the blocks up to r.startHeight, which proveNotRenumbered has searched, have used every
 // nonce of other. That finishes other without its manifest.
 func (r *run) proveNoncesUsed(ctx context.Context, other ledgerclient.UnfinishedReplay) error {
-	senders := slices.Collect(other.Senders.All())
-	if len(other.NonceRanges) != len(senders) {
+	senders, ranges := slices.Collect(other.Senders.All()), other.ListNonceRanges()
+	if len(ranges) != len(senders) {
 		return errors.New("may still pay a row under another nonce")
 	}
 	listNonces := func(yield func(chain.NonceKey) bool) {
-		for index, bounds := range other.NonceRanges {
+		for index, bounds := range ranges {
 			for offset := range bounds[1] - bounds[0] + 1 { // The last nonce is the likeliest to be unused.
 				if !yield(chain.NonceKey{Account: senders[index], Nonce: bounds[1] - offset}) {
 					return
@@ -120,7 +120,7 @@ func (r *run) proveNoncesUsed(ctx context.Context, other ledgerclient.Unfinished
 	err := r.ledger.LookUpNonces(ctx, listNonces, func(use ledgerclient.NonceUse) {
 		if use.State == ledgerclient.NonceUnused || use.Height > r.startHeight {
 			index, _ := slices.BinarySearch(senders, use.From)
-			bounds := other.NonceRanges[index]
+			bounds := ranges[index]
 			cancel(fmt.Errorf("may still pay a row until the nonces %d to %d of account %d are used", bounds[0], bounds[1], use.From))
 		}
 	})

@@ -1,8 +1,10 @@
 package ledgerclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,8 +32,26 @@ type UnfinishedReplay struct {
 	// Senders have a row with a nonce.
 	Senders      accountset.Set `json:"senders"`
 	ManifestPath string         `json:"manifest"`
-	// NonceRanges has the first and the last nonce that a renumbered replay can use, for each of Senders in ascending order.
-	NonceRanges [][2]uint64 `json:"nonce_ranges,omitempty"`
+	// PackedNonceRanges has two varints for each of Senders in ascending order, if the replay is renumbered: the first nonce
+	// that it can use, and the distance to the last. Every exchange carries them, for up to millions of senders.
+	PackedNonceRanges []byte `json:"packed_nonce_ranges,omitempty"`
+}
+
+// AppendNonceRange records the nonces of the next sender.
+func (r *UnfinishedReplay) AppendNonceRange(first, last uint64) {
+	r.PackedNonceRanges = binary.AppendUvarint(binary.AppendUvarint(r.PackedNonceRanges, first), last-first)
+}
+
+// ListNonceRanges returns the arguments of each AppendNonceRange.
+func (r *UnfinishedReplay) ListNonceRanges() (ranges [][2]uint64) {
+	for reader := bytes.NewReader(r.PackedNonceRanges); ; {
+		first, firstErr := binary.ReadUvarint(reader)
+		distance, distanceErr := binary.ReadUvarint(reader)
+		if firstErr != nil || distanceErr != nil {
+			return ranges
+		}
+		ranges = append(ranges, [2]uint64{first, first + distance})
+	}
 }
 
 // unfinishedReplaysRequest replaces the record with the ID of Replay, or removes it if Replay has no senders.
