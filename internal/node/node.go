@@ -234,13 +234,14 @@ func (n *Node) logDroppedTransfers() {
 }
 
 // enforceShutdownTimeout stops a node whose engine does not finish its shutdown, or is not running.
+// An engine that is catching up gets that time only if it has transfers to finish or delegate.
 func (n *Node) enforceShutdownTimeout(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return nil
 	case <-n.stopRequested:
 	}
-	if n.health.getReport().servesReads {
+	if report := n.health.getReport(); report.servesReads || report.engine.PendingTransfers > 0 {
 		clock.Sleep(ctx, shutdownTimeout)
 	}
 	return errStopped
