@@ -14,7 +14,9 @@ Each kind of refusal built its own list, but any `--keep` answered all of them.
 
 **Fix.** A listing reads the header at the start of each object. Every refusal lists the stored continuations of its branches, and each later epoch.
 `--keep` can name such a branch: `recover` copies it to an active node that is empty or below the fork, and starts an epoch. It checks the stores before it copies a
-drained node's branch to an empty disk. After a total loss, the prompt now shows the one node that begins the epoch.
+drained node's branch to such a disk, or starts nodes that would catch up on it. After a total loss, the prompt now shows the one node that begins the epoch.
+
+A tester found two mistakes in that fix: the search for running validators moved a lagging node onto the abandoned branch, and `--keep` on a sole empty disk refused its own block after the copy.
 
 **Cost.** One ranged read for each object, 16 at a time. An object that cannot be read, unlike a damaged one, fails the listing. Any later epoch of a clone that shares the
 store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.

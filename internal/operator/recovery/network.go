@@ -175,6 +175,8 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 	contactIf := func(isNeeded bool) (bool, error) {
 		if !isNeeded {
 			return false, nil
+		} else if err := r.checkNoStoredRivalIsKeepable(ctx); err != nil {
+			return false, err
 		}
 		return true, r.contactPeers(ctx)
 	}
@@ -254,8 +256,10 @@ func (r *recoverer) selectAndCompleteBranch(ctx context.Context) (hasCopied bool
 	if r.branch, err = findBranch(ctx, r.disks, r.listValidators(), r.drained, r.keep); err != nil {
 		return false, err
 	}
-	if err := r.checkStoresBeforeCopy(ctx); err != nil {
-		return false, err
+	if !slices.ContainsFunc(r.nodes, func(node Node) bool { return node.Head == r.branch.Head }) {
+		if err := r.checkNoStoredRivalIsKeepable(ctx); err != nil {
+			return false, err
+		}
 	}
 	return completeBranch(ctx, r.disks, r.branch, r.nodes, r.drained)
 }

@@ -282,12 +282,8 @@ func (r *recoverer) listActiveHeads() []ancestry.Head {
 	return slices.Compact(heads)
 }
 
-// findStoredTip is chooseStoredTip for the network's stores.
-func (r *recoverer) findStoredTip(ctx context.Context, root ancestry.Head) (*storedBlock, error) {
-	objects, err := r.listStoredObjects(ctx)
-	if err != nil {
-		return nil, err
-	}
+// findStoredTip is chooseStoredTip with a refusal that says which branches can be kept.
+func (r *recoverer) findStoredTip(ctx context.Context, objects []*storedObject, root ancestry.Head) (*storedBlock, error) {
 	tip, err := chooseStoredTip(ctx, objects, root, r.findKnownEpoch(), r.options.Keep)
 	if refusal, isRefused := errors.AsType[*BranchError](err); isRefused {
 		return nil, errors.Join(refusal, refusal.markKeepableBranches(ctx, objects, r.listActiveHeads()))
@@ -295,14 +291,21 @@ func (r *recoverer) findStoredTip(ctx context.Context, root ancestry.Head) (*sto
 	return tip, err
 }
 
-// checkStoresBeforeCopy keeps completeBranch from filling an empty disk with a branch that copyFromStores would refuse.
-// The operator may need that disk for a stored branch.
-func (r *recoverer) checkStoresBeforeCopy(ctx context.Context) error {
-	source, err := r.branch.findSource(r.nodes)
-	if err == nil && source.isEmpty() && source.Head != r.branch.Head && r.options.Keep.IsZero() {
-		_, err = r.findStoredTip(ctx, r.branch.Head)
+// checkNoStoredRivalIsKeepable precedes each step that spreads r.branch to an empty or lagging disk, which a stored rival would
+// need. It returns only the refusal that offers such a rival, and leaves any other error to copyFromStores.
+func (r *recoverer) checkNoStoredRivalIsKeepable(ctx context.Context) error {
+	if !r.options.Keep.IsZero() {
+		return nil
 	}
-	return err
+	objects, _ := r.listStoredObjects(ctx)
+	if len(storedTree{}.listLaterEpochs(objects, r.branch.Head.Epoch)) == 0 {
+		return nil
+	}
+	_, err := r.findStoredTip(ctx, objects, r.branch.Head)
+	if refusal, isRefused := errors.AsType[*BranchError](err); isRefused && slices.ContainsFunc(refusal.Branches, func(branch Branch) bool { return branch.isOnlyStored && branch.CanBeKept }) {
+		return err
+	}
+	return nil
 }
 
 // copyFromStores extends the kept branch by the blocks that only the history stores hold, and reports whether there were any.
@@ -316,7 +319,11 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	if plan != nil && source.Epoch == r.findKnownEpoch() && r.guard.IsQuorum(plan.IntactCount, plan.RosterSize) && !r.isKeepStored {
 		return false, nil
 	}
-	tip, err := r.findStoredTip(ctx, source.Head)
+	objects, err := r.listStoredObjects(ctx)
+	if err != nil {
+		return false, err
+	}
+	tip, err := r.findStoredTip(ctx, objects, source.Head)
 	if err != nil || tip.parent == nil {
 		return false, err
 	}
@@ -325,7 +332,7 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	}
 	r.network.ReportProgress("copying blocks %d to %d from the history stores to %s", source.Height+1, tip.Height, source.Name)
 	r.storeCopyTarget = source.Name
-	if err := copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep); err != nil || !r.keepsStoredRival {
+	if err := copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep); err != nil || !r.isKeepStored {
 		return true, err
 	}
 	survey, err := r.disks.TakeSurvey(ctx, source.Name)

@@ -175,10 +175,13 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 		}
 		var plan struct {
 			SurvivingHeight uint64 `json:"surviving_height"`
+			Forked          []string
 		}
 		w.requireCommand(operator, w.formatRecovery("--keep", stored[1])...).decodeOutput(&plan)
 		if fmt.Sprint(plan.SurvivingHeight) != stored[2] {
 			w.fail("P1", "the kept chain ends at height %d, expected %s", plan.SurvivingHeight, stored[2])
+		} else if len(plan.Forked) > 0 {
+			w.fail("command", "the refused recovery has given the abandoned branch to %v", plan.Forked)
 		}
 		w.cancel()
 	}))
