@@ -42,12 +42,18 @@ func (l ChurnLimits) ChooseAction(current inventory.Inventory, joinCount int, ra
 		return status.State == inventory.Active && status.Reserved != inventory.IntentDelete
 	}))
 
+	// While no drain has room, a join above the target would last, and the next churn would take that size as its target.
+	hasRoom, maxSize := len(members)-len(available) < l.DownLimit, l.TargetSize
+	if hasRoom {
+		maxSize += l.DownLimit
+	}
+
 	var actions []ChurnAction
 	var names []string
-	if joinCount < l.DownLimit && size < l.TargetSize+l.DownLimit && len(available) > 0 {
+	if joinCount < l.DownLimit && size < maxSize && len(available) > 0 {
 		actions = append(actions, ChurnJoin)
 	}
-	if len(candidates) > 0 && len(members)-len(available) < l.DownLimit {
+	if len(candidates) > 0 && hasRoom {
 		chosen := candidates[random.IntN(len(candidates))]
 		// The size excludes the restarts that CanStop allows only because they are unavoidable.
 		if names = []string{chosen.Name}; len(available) > 2 && current.CanStop(names) == nil {

@@ -129,6 +129,15 @@ func TestChurnStaysWithinItsLimits(t *testing.T) {
 	})
 }
 
+func TestChurnDoesNotGrowTheNetworkWhileNoNodeMayLeave(t *testing.T) {
+	current, random := buildInventory("Avvvvvvvss"), rand.New(rand.NewPCG(1, 0))
+	_, _, err := ChurnLimits{TargetSize: 10, DownLimit: 2}.ChooseAction(current, 0, random)
+	require.ErrorIs(t, err, ErrNoRoom)
+	action, _, err := ChurnLimits{TargetSize: 11, DownLimit: 2}.ChooseAction(current, 0, random)
+	require.NoError(t, err)
+	require.Equal(t, ChurnJoin, action)
+}
+
 func TestHostDeletesOnlyDrainedNodesAndSupersededCopies(t *testing.T) {
 	current := buildInventory("Dsvv")
 	current.Nodes[1].Host, current.Nodes[2].Host = current.Nodes[0].Host, current.Nodes[0].Host
