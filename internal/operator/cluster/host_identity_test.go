@@ -128,7 +128,7 @@ func TestUpRestartsANodeThatKnowsNoPeerAddress(t *testing.T) {
 
 func TestPlaceholderAddressIsNeverDialed(t *testing.T) {
 	current := &spec.State{Hosts: []inventory.HostRecord{{ID: "A", Address: "a:1"}, {ID: "B", Address: "b:1"}}}
-	applyMoves(current, map[string]string{"a:1": "b:1"})
+	current.ApplyMoves(map[string]string{"a:1": "b:1"})
 	httpClient := &http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 		return nil, errors.New("dialed " + address)
 	}}}

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"rowena.example/snownet/client"
-	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -85,7 +83,7 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 	}
 	err = network.UpdateState(ctx, func(latest *spec.State) error {
 		previous := slices.Clone(latest.Hosts)
-		applyMoves(latest, moves)
+		latest.ApplyMoves(moves)
 		for index, record := range latest.Hosts {
 			if record.ID != "" && hasNewID(record) {
 				latest.ReplacedHostIDs = collections.AppendUnique(slices.Clip(latest.ReplacedHostIDs), record.ID)
@@ -167,20 +165,4 @@ func findMoves(s *spec.State, answers map[string]observe.HostAnswer) (map[string
 	}
 	maps.DeleteFunc(moves, func(previous, address string) bool { return previous == address })
 	return moves, checkHostIDsDiffer(answered)
-}
-
-// applyMoves changes the addresses at once, since two hosts may have swapped theirs. A silent host
-// whose address another one has taken keeps its nodes under an address that nothing answers at.
-func applyMoves(s *spec.State, moves map[string]string) {
-	moves = maps.Clone(moves)
-	taken := collections.BuildSet(slices.Collect(maps.Values(moves)))
-	for index, record := range s.Hosts {
-		if moves[record.Address] == "" && taken[record.Address] {
-			moves[record.Address] = agent.FormatPlaceholderAddress(cmp.Or(record.ID, fmt.Sprint("host", index)))
-		}
-		s.Hosts[index].Address = cmp.Or(moves[record.Address], record.Address)
-	}
-	for index, entry := range s.Nodes {
-		s.Nodes[index].Host = cmp.Or(moves[entry.Host], entry.Host)
-	}
 }

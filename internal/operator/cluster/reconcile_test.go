@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"rowena.example/snownet/internal/operator/apply"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -29,6 +30,7 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	network := newNetwork(t)
 	first, moved, movedWithoutNodes := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, moved, movedWithoutNodes)
+	other := attachNetwork(t, network)
 	for _, restarted := range []*testAgent{moved, movedWithoutNodes} {
 		restarted.stop()
 		restarted.address, restarted.options.BindHost = newIP+":0", newIP
@@ -38,14 +40,17 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	_, err = Up(t.Context(), network, UpOptions{HostAddresses: addresses})
 	require.NoError(t, err)
 
-	hosts, err := network.ListHosts()
-	require.NoError(t, err)
-	require.Equal(t, addresses, collections.Map(hosts, func(record inventory.HostRecord) string { return record.Address }))
-	nodes, err := network.ListNodes()
-	require.NoError(t, err)
-	status := getStatuses(t, network)[1]
-	require.True(t, status.IsServing() && strings.HasPrefix(status.PeerAddress, newIP), "%+v", status)
-	require.Equal(t, status.Node, nodes[1])
+	require.NoError(t, other.AdoptChanges(t.Context()))
+	for _, directory := range []*apply.Executor{network, other} {
+		hosts, err := directory.ListHosts()
+		require.NoError(t, err)
+		require.Equal(t, addresses, collections.Map(hosts, func(record inventory.HostRecord) string { return record.Address }))
+		nodes, err := directory.ListNodes()
+		require.NoError(t, err)
+		status := getStatuses(t, directory)[1]
+		require.True(t, status.IsServing() && strings.HasPrefix(status.PeerAddress, newIP), "%+v", status)
+		require.Equal(t, status.Node, nodes[1])
+	}
 
 	_, port, _ := net.SplitHostPort(first.address)
 	_, err = Up(t.Context(), network, UpOptions{HostAddresses: []string{"localhost:" + port}})
@@ -62,7 +67,7 @@ func TestHostsThatSwapAddressesKeepTheirNodes(t *testing.T) {
 		"d:1": {Description: host.Description{ID: "C"}, Nodes: []host.NodeStatus{{NodeInfo: host.NodeInfo{Name: "n1"}, WasStarted: true}}},
 	})
 	require.NoError(t, err)
-	applyMoves(current, moves)
+	current.ApplyMoves(moves)
 	require.Equal(t, []string{"b:1", "d:1", "d.invalid:7400"}, collections.Map(current.Nodes, func(entry spec.NodeEntry) string { return entry.Host }))
 }
 

@@ -1,11 +1,14 @@
 package spec
 
 import (
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
+	"rowena.example/snownet/internal/operator/agent"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
@@ -60,8 +63,12 @@ func (s *State) ApplyRegistry(other inventory.Registry, reports map[string][]hos
 		hostReports, hasAnswered := reports[entry.Host]
 		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name && isMatch(report) })
 	}
-	previousHosts, previousNodes := s.Hosts, s.Nodes
-	s.Registry = s.Registry.Merge(other)
+	previousHosts, previousNodes, merged := s.Hosts, s.Nodes, s.Registry.Merge(other)
+	if moves := s.findRegisteredMoves(merged, reports); len(moves) > 0 {
+		s.Hosts, s.Nodes = slices.Clone(s.Hosts), slices.Clone(s.Nodes)
+		s.ApplyMoves(moves)
+	}
+	s.Registry = merged
 	if records := s.Registry.UpdateHosts(s.Hosts); !slices.Equal(records, s.Hosts) {
 		s.replaceHosts(records)
 	}
@@ -74,4 +81,37 @@ func (s *State) ApplyRegistry(other inventory.Registry, reports map[string][]hos
 		}
 	}
 	return !slices.Equal(previousHosts, s.Hosts) || !slices.Equal(previousNodes, s.Nodes)
+}
+
+// findRegisteredMoves returns the argument of ApplyMoves for the address changes that merged has and s.Registry lacks.
+// Directories may reach one host by different addresses, so no host that is in reports loses its address.
+func (s *State) findRegisteredMoves(merged inventory.Registry, reports map[string][]host.NodeStatus) map[string]string {
+	moves, isTaken := map[string]string{}, map[string]bool{}
+	for address := range reports {
+		isTaken[address] = true
+	}
+	for _, record := range s.Hosts {
+		stored, entry := s.Registry.Hosts[record.ID], merged.Hosts[record.ID]
+		hasMoved := !entry.IsRemoved && entry.Version > stored.Version && entry.Address != stored.Address && entry.Address != record.Address
+		if _, hasAnswered := reports[record.Address]; hasMoved && !hasAnswered && !isTaken[entry.Address] {
+			moves[record.Address], isTaken[entry.Address] = entry.Address, true
+		}
+	}
+	return moves
+}
+
+// ApplyMoves changes the addresses at once, since two hosts may have swapped theirs. A silent host
+// whose address another one has taken keeps its nodes under an address that nothing answers at.
+func (s *State) ApplyMoves(moves map[string]string) {
+	moves = maps.Clone(moves)
+	taken := collections.BuildSet(slices.Collect(maps.Values(moves)))
+	for index, record := range s.Hosts {
+		if moves[record.Address] == "" && taken[record.Address] {
+			moves[record.Address] = agent.FormatPlaceholderAddress(cmp.Or(record.ID, fmt.Sprint("host", index)))
+		}
+		s.Hosts[index].Address = cmp.Or(moves[record.Address], record.Address)
+	}
+	for index, entry := range s.Nodes {
+		s.Nodes[index].Host = cmp.Or(moves[entry.Host], entry.Host)
+	}
 }
