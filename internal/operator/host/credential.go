@@ -100,12 +100,21 @@ func (l *Local) ListNodeHolders() map[string]string {
 }
 
 // ListOtherHosts returns the addresses of the network's other agents.
-func (l *Local) ListOtherHosts() (addresses []string) {
+func (l *Local) ListOtherHosts() []string {
+	if registry := l.readRegistry(); len(registry.Hosts) > 0 {
+		return l.listOtherAddresses(registry)
+	}
+	addresses, _ := statefile.ReadJSON[[]string](l.getPath(policyPeersFileName)) // Most hosts lack the file.
+	return addresses
+}
+
+func (l *Local) listOtherAddresses(registry inventory.SignedRegistry) (addresses []string) {
 	ownID, _ := l.ReadID() // Without it, the list includes this agent.
-	for hostID, entry := range l.readRegistry().Hosts {
+	for hostID, entry := range registry.Hosts {
 		if hostID != ownID && !entry.IsRemoved {
 			addresses = append(addresses, entry.Address)
 		}
 	}
+	slices.Sort(addresses)
 	return addresses
 }

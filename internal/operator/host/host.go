@@ -7,6 +7,7 @@
 //	credential-update.pem    an agent's credential after a rotation or a revocation
 //	genesis/                 genesis.json and accounts.bin, shared by the nodes
 //	genesis/registry.json    the network's hosts and departed nodes; claimed-names.json has the names in use
+//	policy-peers.json        the other hosts, if this one holds no network yet
 //	host-id.json             an agent's Description.ID
 //	settings.json            the launcher's settings, stored for a later attach
 //	releases/NAME            one binary for each release; .NAME.json has its version

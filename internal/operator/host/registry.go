@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/inventory"
@@ -20,6 +21,9 @@ const (
 	claimedNamesFileName = "claimed-names.json"
 )
 
+// policyPeersFileName is in the root directory of a host without a network, and has the addresses of the last registry that it got.
+const policyPeersFileName = "policy-peers.json"
+
 var errNoNetwork = errors.New("the host holds no network")
 
 // ReadRegistryTask returns the host's copy of the registry.
@@ -27,10 +31,14 @@ var ReadRegistryTask = Task[struct{}, inventory.SignedRegistry]{Name: "read-regi
 	return local.readRegistry(), nil
 }}
 
-// MergeRegistryTask merges its request into the host's copy. A host without a network keeps none.
+// MergeRegistryTask merges its request into the host's copy. A host without a network keeps only the
+// addresses, from which it fetches the revocations of an owner who does not know it.
 var MergeRegistryTask = Task[inventory.SignedRegistry, struct{}]{Name: "merge-registry", Run: func(ctx context.Context, local *Local, registry inventory.SignedRegistry) (struct{}, error) {
 	if err := local.runIfInstalled(ctx, func() error { return local.mergeRegistry(registry) }); !errors.Is(err, errNoNetwork) {
 		return struct{}{}, err
+	}
+	if addresses := local.listOtherAddresses(registry); !slices.Equal(addresses, local.ListOtherHosts()) {
+		return struct{}{}, statefile.WriteJSON(local.Environment.Files, local.getPath(policyPeersFileName), addresses)
 	}
 	return struct{}{}, nil
 }}
@@ -91,6 +99,7 @@ func (l *Local) mergeRegistry(other inventory.SignedRegistry) error {
 
 func (l *Local) deleteRegistry() error {
 	return errors.Join(statefile.RemoveTree(l.Environment.Files, l.getPath(GenesisDirectoryName, registryFileName)),
+		statefile.RemoveTree(l.Environment.Files, l.getPath(policyPeersFileName)),
 		statefile.RemoveTree(l.Environment.Files, l.getPath(GenesisDirectoryName, claimedNamesFileName)))
 }
 

@@ -91,11 +91,34 @@ func TestSpareHostThatKnowsNoOtherIsOfferedARevocation(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		host, name := a.spareHosts[a.listSpareNames()[0]], a.issueClient(a.owners[0])
 		turnOn := a.turnOff(host)
+		a.requireSuccess(os.RemoveAll(filepath.Join(host.directory, "policy-peers.json")))
 		a.requireRefusal(a.owners[0], host.getAgentAddress(), "credential", "revoke", name)
 		turnOn()
 		a.sleep(policySpreadTimeout)
 		if a.readHostCredential(host).AcceptsToken(a.validClients[name]) {
 			a.fail("ACS2", "%s still accepts the token of the revoked %s", host.Name, name)
+		}
+	})
+}
+
+func TestRevocationReachesASpareHostThatNoOtherHasRecorded(t *testing.T) {
+	runAccessWorld(t, 1, func(a *accessWorld) {
+		var freeDisks []func()
+		for _, host := range a.listHosts(false) {
+			freeDisks = append(freeDisks, a.fillDisk(host))
+		}
+		spare := a.addHostToSite(a.random, "site0")
+		a.sleep(time.Second)
+		a.requireRefusal(a.operator, "no host with a node has stored the list of hosts", "up", "--hosts", a.writeHostsFile(a.operator))
+		for _, freeDisk := range freeDisks {
+			freeDisk()
+		}
+		a.turnOff(spare)()
+		name := a.issueClient(a.owners[0])
+		a.requireCommand(a.owners[0], "credential", "revoke", name)
+		a.sleep(policySpreadTimeout)
+		if version, expected := a.readHostCredential(spare).GetVersion(), a.readHostCredential(a.listHosts(false)[0]).GetVersion(); version != expected {
+			a.fail("ACS2", "%s has the policy of version %d, expected %d", spare.Name, version, expected)
 		}
 	})
 }
