@@ -387,7 +387,11 @@ func (w *world) runChurn(random *rand.Rand) {
 func (w *world) runNeedlessRecovery(random *rand.Rand) {
 	w.requireOperator()
 	w.changeEpisode(func(e *episodeState) { e.hasRecovery = true })
-	w.operate(random, operation{arguments: w.formatRecovery(drawElement(random, nil, []string{"--force"})...), isRepeatable: true})
+	flags := drawElement(random, nil, []string{"--force"})
+	if flags != nil && w.hasRivalBranch.Load() { // A drained node may hold dropped blocks, and a recovery never chooses a branch.
+		flags = append(flags, "--keep", readLocked(w, func() string { return w.chain.getBlock(w.chain.getHeight()).id }))
+	}
+	w.operate(random, operation{arguments: w.formatRecovery(flags...), isRepeatable: true})
 }
 
 func (w *world) formatRecovery(flags ...string) []string {
