@@ -18,6 +18,14 @@ Each case has two situations that give a program the same inputs and need differ
 
 **Tests.** `TestRecoveryBesideAnUnrecordedQuorumIsReported`, `TestForcedRecoveryOfImagesBesideALaterQuorumIsReported` and `TestRestoreAccountsForASilentHostThatTheHostsFileOmits`.
 
+## A quorum that is falsely declared destroyed
+
+**The case.** The operator passes `--destroyed` for silent hosts that hold a quorum and still run. That quorum confirms rivals of the new epoch's transfers until it hears of that epoch from a validator that it knows.
+
+**The two situations.** The hosts are destroyed, or they are behind a partition. `recover` gets the same inputs, and refuses in both until the operator says which it is. The old quorum gets the same inputs as in any partition from a minority, in which it must keep deciding. So the declaration is an assumption of the fault model, and a false one is outside it.
+
+**What is done.** `recover` refuses the declaration for a node that answers, and records the epoch on each host that it reaches, so that no agent resumes the old one. A client with a position of the new epoch gets `chain_replaced` from the old chain.
+
 ## An outcome of release 1 whose proof was pruned
 
 **The case.** Release 1 could store a wrong outcome. A node serves such a block only after it has checked the outcomes against the block's digest, which also covers the balances after each transfer. Those come from undoing later blocks from a snapshot, or executing earlier ones from the genesis. If every node has pruned a block on both paths, the look-up gets 503.
@@ -62,3 +70,30 @@ A [copied directory](bugs/bug-copied-network-shares-store.md) is told by its fil
 **What is done.** The first page after the upgrade returns a cursor that [names its chain](statement-cursors.md). So only a follower that reads nothing between the upgrade and a restore is exposed.
 
 **Test.** `TestShortCursorAtABlockReportsAReplacedChain` is an expected failure.
+
+## The TLS setting of a backup of release 4
+
+**The two situations.** Release 4 has backed up a network with `--api-tls`, or one without. Its manifest has the chain, the accounts and the customers, and nothing of the credentials or the API, so no field tells the two apart. The documented `restore` of the second must serve plain HTTP, since its clients have no token. That of the first must not.
+
+| Option | Why it fails |
+| --- | --- |
+| Default to TLS | Every restored plain network of release 4, which is that release's default, locks out its clients. |
+| Refuse without `--api-tls` or `--api-tls=false` | The documented `restore` of release 4 then fails for every backup that it wrote, in scripts too. Limiting the refusal to `--hosts` still breaks that release's only example. |
+| Ask the original network | It may be lost, and the backup has neither its addresses nor its credential. |
+
+**What is done.** `restore` takes the setting from the credentials if they survive, or from any backup of this release at the location. Otherwise it says that the setting is unknown before it creates a node.
+
+**Test.** `TestRestoreOfABackupOfRelease4KeepsTLS` is an expected failure.
+
+## A revocation on an agent of release 4 that no other host has recorded
+
+**The two situations.** Another directory has added an agent without nodes, and no host that the owner knows has stored its address. Or that agent does not exist. The owner's directory and every host that it can ask have the same files in both, so only the agent can close the gap. One of this release [fetches the revocation](bugs/bug-spare-host-misses-revocation.md). One of release 4 calls no other host.
+
+| Option | Why it fails |
+| --- | --- |
+| Refuse or undo the addition | The agent keeps its credential and its policy, so the revoked operator still controls it. |
+| Rotate at each revocation | That does cut the agent off, but voids every other operator's and viewer's file. |
+
+**What is done.** `credential rotate` makes the secrets of any unknown agent useless.
+
+**Test.** `TestUpFailsUntilAHostHasStoredTheAddedHost` expects that the other directory lacks the host.

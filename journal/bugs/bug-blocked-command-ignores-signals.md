@@ -42,6 +42,10 @@ Rejected: refusing FIFOs, which breaks `--hosts <(...)` and leaves the pipes and
 A cleanup is bounded only by the timeouts of its calls. So a hung disk, or a full pipe as standard error, still blocks
 one. `audit --follow` runs its last checks after a signal, by design.
 
+While another process holds a lock of the directory, a cleanup waits 30 s for each use of it: `fault --for` ended 30 to 68 s after a signal.
+Abandoning it sooner would leave the fault in place, or lose the event by which `audit` explains it, whenever the lock is released a moment later.
+`TestTimedFaultEndsSoonAfterASignalAlthoughTheEventLogIsLocked` is an expected failure.
+
 ## Tests
 
 `TestCommandEndsAlthoughItsInputIsAFIFOWithoutAWriter`, `TestBlockedCommandIsAbandonedOutsideItsCleanup` and

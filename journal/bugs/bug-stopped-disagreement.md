@@ -11,3 +11,6 @@ Found by a model that tested the fixes of the operator's tools.
 **Cost.** One more start, of a few seconds. If the old release cannot run, the move needs `restart --force`, as the error says.
 
 **Tests.** `TestStoppingTheNetworkSettlesNoDisagreement`.
+
+**Open.** `up --to-release` makes that start even if most nodes have the target release already, so the last one briefly runs its old release. Skipping it when the target has a quorum of the
+listed nodes is unsafe: a stopped network does not show its roster, and [evicted nodes would count](bug-release-quorum-counts-evicted.md). `TestUpMovesTheLastStoppedNodeWithoutStartingItsOldRelease` is an expected failure.

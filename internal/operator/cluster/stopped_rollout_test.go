@@ -2,18 +2,23 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/operator/apply"
+	"rowena.example/snownet/internal/operator/events"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/host/hosttest"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/plan"
+	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/knownissue"
 	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/platform/vfs"
 )
@@ -44,6 +49,28 @@ func TestAgreementCheckStartsTheNodesThatHaveMovedAlready(t *testing.T) {
 	runDown(t, network)
 	_, err = Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n0", "n3"), Release: "candidate"})
 	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3")
+}
+
+func TestUpMovesTheLastStoppedNodeWithoutStartingItsOldRelease(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, UpOptions{NodeCount: 5})
+	addMockRelease(t, network, "candidate")
+	_, err := Restart(t.Context(), network, plan.RestartOptions{Selector: selectNames("n1", "n2", "n3", "n4"), Release: "candidate"})
+	require.NoError(t, err)
+	runDown(t, network)
+	countStarts := func() int {
+		timeline, err := network.ReadEvents()
+		require.NoError(t, err)
+		return len(collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Start && slices.Contains(event.Nodes, "n0") }))
+	}
+	earlierCount := countStarts()
+	_, err = Up(t.Context(), network, UpOptions{ToRelease: "candidate"})
+	requireNames(t, findNames(t, network, runsCandidate), err, "n0", "n1", "n2", "n3", "n4")
+	var violation error
+	if startCount := countStarts() - earlierCount; startCount > 1 {
+		violation = fmt.Errorf("n0 was started %d times, first on its old release", startCount)
+	}
+	knownissue.ExpectFailure(t, "up-starts-old-release-first", violation)
 }
 
 func TestThirdReleaseSettlesNoDisagreementOfAStoppedNetwork(t *testing.T) {

@@ -2,13 +2,18 @@ package system
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/platform/process"
+	"rowena.example/snownet/internal/platform/vfs"
 )
 
 func TestDrainOfAnUnmountedNodeThatAnotherDirectoryHasAdded(t *testing.T) {
@@ -49,4 +54,29 @@ func drainUnseenNode(t *testing.T, startFault func(*world, nodeDirectory) (endFa
 		}
 	}))
 	return violation
+}
+
+func TestTimedFaultEndsSoonAfterASignalAlthoughTheEventLogIsLocked(t *testing.T) {
+	const exitLimit = 15 * time.Second
+	var violation error
+	require.Nil(t, runEmptyWorld(t, agentSeed, func(w *world) {
+		w.createNetwork()
+		operator := w.operators[0]
+		lock, err := vfs.OS{}.Lock(filepath.Join(operator.directory, "events.lock"))
+		for attempt := 0; errors.Is(err, vfs.ErrLocked) && attempt < 100 && w.sleep(time.Millisecond); attempt++ {
+			lock, err = vfs.OS{}.Lock(filepath.Join(operator.directory, "events.lock"))
+		}
+		if w.requireSuccess(err); err != nil {
+			return
+		}
+		started := w.startCommand(operator, "fault", "pause", "n1", "--for", "1m")
+		w.sleep(2 * time.Second)
+		started.Signal(syscall.SIGTERM)
+		if !w.waitUntil(exitLimit, func() bool { return started.GetState() == process.Exited }) {
+			violation = fmt.Errorf("%s has not ended %s after the signal", started, exitLimit)
+		}
+		w.requireSuccess(lock.Close())
+		started.wait()
+	}))
+	knownissue.ExpectFailure(t, "held-lock-delays-exit", violation)
 }
