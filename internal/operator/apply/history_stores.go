@@ -20,12 +20,15 @@ import (
 // SetDefaultHistoryStores marks the new ones of stores, and makes stores those of the nodes that any directory adds from
 // now on. It returns stores with their IDs. It refuses what plan.CheckStoreRemoval does. Nothing is deleted from a removed store.
 func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.StoreConfig, destroyedURLs []string) (history.StoreConfig, error) {
-	observed, observeErr := e.GetInventory(ctx)
-	current, err := e.ReadState()
-	if err := errors.Join(observeErr, err); err != nil {
+	observed, err := e.GetInventory(ctx)
+	if err != nil {
 		return stores, err
 	}
-	previous := current.Settings.HistoryStores
+	settings, err := e.FetchSettings(ctx, observed)
+	if err != nil {
+		return stores, err
+	}
+	previous := settings.HistoryStores
 	if err := plan.CheckStoreRemoval(observed, previous, stores.URLs, destroyedURLs); err != nil {
 		return stores, err
 	}
@@ -37,7 +40,7 @@ func (e *Executor) SetDefaultHistoryStores(ctx context.Context, stores history.S
 	if stores.IDs, err = e.markStores(ctx, observed, markable, destroyedURLs); err != nil {
 		return stores, err
 	}
-	return stores, e.recordHistoryStores(ctx, current.Settings, stores, plan.SelectRemovedStores(stores.URLs, destroyedURLs, previous, current.Settings.RemovedStores))
+	return stores, e.recordHistoryStores(ctx, settings, stores, plan.SelectRemovedStores(stores.URLs, destroyedURLs, previous, settings.RemovedStores))
 }
 
 // FinishStoreRemoval follows the restart of every node with the stores of keptURLs.

@@ -8,10 +8,32 @@ import (
 
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/plan"
 	"rowena.example/snownet/internal/operator/spec"
+	"rowena.example/snownet/internal/platform/collections"
 )
+
+// FetchSettings merges the settings of the hosts that answered in observed into this directory's, and returns the result.
+func (e *Executor) FetchSettings(ctx context.Context, observed inventory.Inventory) (settings spec.Settings, err error) {
+	current, err := e.ReadState()
+	if err != nil {
+		return settings, err
+	}
+	addresses := collections.Filter(e.GroupAllHosts(current).Addresses, func(address string) bool { return observed.SilentHosts[address] == "" })
+	answers := observe.CollectHostAnswers(ctx, e.NewHostGroup(current, addresses))
+	err = e.UpdateState(ctx, func(latest *spec.State) error {
+		for _, answer := range answers {
+			if answer.GenesisHash == latest.GenesisHash {
+				latest.Settings.MergeChanges(spec.DecodeSettings(answer.Description))
+			}
+		}
+		settings = latest.Settings
+		return nil
+	})
+	return settings, err
+}
 
 // RecordRecovery stores record in this directory and, for other directories, on the hosts.
 func (e *Executor) RecordRecovery(ctx context.Context, record spec.RecoveryRecord) error {

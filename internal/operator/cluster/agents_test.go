@@ -68,7 +68,7 @@ func (a *testAgent) serve(t testing.TB) {
 	server, err := agent.NewServer(a.options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	server.Tasks = []host.AnyTask{getGenesisHashTask, host.AnnounceDeletionTask, host.ConfigureTask, host.RecordStopTask, observe.AddressBookTask, observe.ReadHeadTask, observe.ReadHistoryHeadTask,
-		host.ReadRegistryTask, host.MergeRegistryTask, host.ClaimNamesTask}
+		host.ReadRegistryTask, host.MergeRegistryTask, host.ClaimNamesTask, host.MarkStoresTask}
 	for _, task := range a.extraTasks {
 		if !slices.ContainsFunc(server.Tasks, func(other host.AnyTask) bool { return other.GetName() == task.GetName() }) {
 			server.Tasks = append(server.Tasks, task)

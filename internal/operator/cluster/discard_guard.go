@@ -20,15 +20,13 @@ func checkNoDiskHolds(ctx context.Context, network *apply.Executor, current inve
 	if len(missing) == 0 {
 		return nil
 	}
-	if stored, err := network.ReadState(); err != nil {
-		return err
-	} else if err := plan.CheckStoresAreObserved(current, stored.Settings.HistoryStores); err != nil {
-		return fmt.Errorf("%w. Run 'snownet up', or pass --force", err)
-	}
-	recorded, err := FetchRecoveryRecord(ctx, network, current)
+	settings, err := network.FetchSettings(ctx, current)
 	if err != nil {
 		return err
+	} else if err := plan.CheckStoresAreObserved(current, settings.HistoryStores); err != nil {
+		return fmt.Errorf("%w. Run 'snownet up', or pass --force", err)
 	}
+	settings.AddReplacedInstances(current.Nodes)
 	for _, status := range current.Nodes {
 		if status.Unmanaged && status.IsPresent() {
 			return fmt.Errorf("%w: no listed host can read the log of %s. Restart that node, which replays its log, and then pass --force", inventory.ErrMayBeHeld, status.Name)
@@ -39,7 +37,7 @@ func checkNoDiskHolds(ctx context.Context, network *apply.Executor, current inve
 			}
 		}
 		for _, instance := range status.ReplacedInstances {
-			if !slices.Contains(recorded.DestroyedInstances, instance) {
+			if !slices.Contains(settings.DestroyedInstances, instance) {
 				return fmt.Errorf("%w: the data directory %s of %s was replaced without being erased. Put it back, or pass --force", inventory.ErrMayBeHeld, instance, status.Name)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/knownissue"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 func TestAnnouncementWhoseHostMissedTheWithdrawalEnds(t *testing.T) {
@@ -125,7 +126,7 @@ func TestUpFailsUntilAHostHasStoredTheAddedHost(t *testing.T) {
 		require.NoError(t, outdated.AdoptChanges(t.Context()))
 		hosts, err := outdated.ListHosts()
 		if require.NoError(t, err); len(hosts) != 2 {
-			return errors.New("the other directory lacks the spare host, so its revocations miss that host")
+			return errors.New("the other directory lacks the spare host, so its revocations miss that host if its agent is of release 4")
 		}
 		return nil
 	}
@@ -134,4 +135,23 @@ func TestUpFailsUntilAHostHasStoredTheAddedHost(t *testing.T) {
 	_, err := Up(t.Context(), network, options)
 	require.NoError(t, err)
 	require.NoError(t, checkSpareIsKnown())
+}
+
+func TestChangeOfStoresKeepsTheMarkerThatAnotherDirectoryHasWritten(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
+	storeDirectory := t.TempDir()
+	stores := history.StoreConfig{URLs: []string{"file://" + storeDirectory}}
+	first, err := network.SetDefaultHistoryStores(t.Context(), stores, nil)
+	require.NoError(t, err)
+	outdated := attachNetwork(t, network)
+	require.NoError(t, os.RemoveAll(filepath.Join(storeDirectory, history.BlockObjectPrefix)))
+	replaced, err := network.SetDefaultHistoryStores(t.Context(), stores, stores.URLs)
+	require.NoError(t, err)
+	require.NotEqual(t, first.IDs, replaced.IDs)
+
+	extended, err := outdated.SetDefaultHistoryStores(t.Context(), history.StoreConfig{URLs: []string{stores.URLs[0], "file://" + t.TempDir()}}, nil)
+	require.NoError(t, err)
+	require.Subset(t, extended.IDs, replaced.IDs)
 }
