@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -105,7 +106,7 @@ func TestRevocationReachesASpareHostThatNoOtherHasRecorded(t *testing.T) {
 	runAccessWorld(t, 1, func(a *accessWorld) {
 		var freeDisks []func()
 		for _, host := range a.listHosts(false) {
-			freeDisks = append(freeDisks, a.fillDisk(host))
+			freeDisks = append(freeDisks, host.SetDiskFault(filepath.Join(host.directory, "genesis"), machine.DiskFault{Errno: syscall.ENOSPC}))
 		}
 		spare := a.addHostToSite(a.random, "site0")
 		a.sleep(time.Second)
