@@ -175,8 +175,8 @@ func findStoredRoot(ctx context.Context, objects []*storedObject, roots []ancest
 }
 
 // copyStoredBranch verifies the blocks up to tip, and makes the disk of the node name accept them, which has the tree's root.
-// An invalid block is an error, unless keepID is that of its parent.
-func copyStoredBranch(ctx context.Context, disks Disks, name string, tip *storedBlock, keepID chain.Hash) error {
+// An invalid block is an error, unless keepID is that of its parent. One call of disks carries about batchBytes.
+func copyStoredBranch(ctx context.Context, disks Disks, name string, tip *storedBlock, keepID chain.Hash, batchBytes int) error {
 	var path []*storedBlock
 	for block := tip; block.parent != nil; block = block.parent {
 		path = append(path, block)
@@ -184,10 +184,10 @@ func copyStoredBranch(ctx context.Context, disks Disks, name string, tip *stored
 	slices.Reverse(path)
 	var object *storedObject
 	var objectBlocks []chain.ExecutedBlock
-	for len(path) > 0 {
+	for batchIndex := 0; len(path) > 0; batchIndex++ {
 		var batch []*chain.Block
-		var request TipRequest
-		for size := 0; len(path) > 0 && size < maxExportBytes; path = path[1:] {
+		request := TipRequest{SavesSnapshot: batchIndex > 0} // Each call loads the whole log.
+		for size := 0; len(path) > 0 && size < batchBytes; path = path[1:] {
 			if path[0].object != object {
 				var err error
 				object = path[0].object
@@ -332,7 +332,7 @@ func (r *recoverer) copyFromStores(ctx context.Context) (hasCopied bool, err err
 	}
 	r.network.ReportProgress("copying blocks %d to %d from the history stores to %s", source.Height+1, tip.Height, source.Name)
 	r.storeCopyTarget = source.Name
-	if err := copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep); err != nil || !r.isKeepStored {
+	if err := copyStoredBranch(ctx, r.disks, source.Name, tip, r.options.Keep, maxExportBytes); err != nil || !r.isKeepStored {
 		return true, err
 	}
 	survey, err := r.disks.TakeSurvey(ctx, source.Name)

@@ -30,7 +30,7 @@ func (n *testNetwork) copyFromObjects(objects ...*storedObject) (height uint64, 
 	ctx := n.t.Context()
 	tip, err := chooseStoredTip(ctx, objects, n.surveyNodes()[0].Head, findLatestEpoch(n.surveyNodes()), n.keepID)
 	if err == nil {
-		err = copyStoredBranch(ctx, n, "n0", tip, n.keepID)
+		err = copyStoredBranch(ctx, n, "n0", tip, n.keepID, maxExportBytes)
 	}
 	return n.surveyNodes()[0].Height, err
 }
@@ -45,6 +45,28 @@ func TestStoredBlocksExtendTheSurvivorUpToAGap(t *testing.T) {
 	require.EqualValues(t, 30, height)
 	n.recoverChain(false)
 	n.requireEpoch(1, 31, "n0")
+}
+
+func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {
+	for _, firstHeight := range []uint64{0, 5, 23} {
+		n := newTestNetwork(t, 75)
+		n.runNode(0, firstHeight)
+		tip, err := chooseStoredTip(t.Context(), []*storedObject{newStoredObject(n.blocks[1:]...)}, n.surveyNodes()[0].Head, 0, chain.Hash{})
+		require.NoError(t, err)
+		require.NoError(t, copyStoredBranch(t.Context(), n, "n0", tip, chain.Hash{}, 1))
+		require.NoError(t, n.useDisk("n0", func(disk *Disk) error {
+			require.EqualValues(t, 60, disk.base.Height, "block 78 would prove the next snapshot")
+			for _, expected := range n.blocks[1:61] {
+				stored, err := disk.store.History.ReadBlock(expected.Height)
+				require.NoError(t, err)
+				require.Equal(t, []any{expected.ID, expected.Outcomes}, []any{stored.ID, stored.Outcomes})
+				require.True(t, disk.store.History.HasIDList(n.states[60].Ancestry.GetSpan(expected.Height)))
+			}
+			return nil
+		}))
+		n.recoverChain(false)
+		n.requireEpoch(1, 76, "n0")
+	}
 }
 
 func TestStoredBlockWithAForgedTransferIsNeverAccepted(t *testing.T) {

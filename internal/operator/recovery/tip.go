@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/payments/execution"
 	"rowena.example/snownet/internal/payments/signature"
+	"rowena.example/snownet/internal/storage/snapshot"
 	"rowena.example/snownet/internal/storage/storedstate"
 )
 
@@ -25,6 +27,9 @@ type TipRequest struct {
 	// Epoch is a result of ChooseEpoch.
 	Epoch  uint32 `json:"epoch"`
 	TimeMs int64  `json:"time_ms"`
+	// SavesSnapshot moves the accepted blocks to the history, and saves the newest snapshot that one of them proves, so that
+	// the log stays short during a long copy. Release 4 ignores it.
+	SavesSnapshot bool `json:"saves_snapshot,omitempty"`
 }
 
 // Tip is the end of a chain, as one release executes it.
@@ -59,7 +64,7 @@ type tipBuilder struct {
 }
 
 // ComputeTip executes the accepted chain, verifies the extension and builds the first block of a new
-// epoch. It writes nothing.
+// epoch. It writes nothing, unless request.SavesSnapshot is set.
 //
 // One faulty proposer is enough for a ballot-0 lock, so the extension ends before an invalid block
 // with such a lock. A quorum has verified a block with a higher lock, so if this release finds it
@@ -73,10 +78,8 @@ func (d *Disk) ComputeTip(accounts chain.Accounts, request TipRequest) (tip Tip,
 		tip.UncheckedSnapshotHeight = d.base.Height
 	}
 	builder.noteSnapshot()
-	for _, block := range d.accepted {
-		if err := builder.applyBlock(block); err != nil {
-			return Tip{}, err
-		}
+	if err := builder.applyAcceptedBlocks(request.SavesSnapshot && isChecked); err != nil {
+		return Tip{}, err
 	}
 	tip.Rosters, tip.HasNoSpare = listRosters(builder.state), !hasSpare(builder.state)
 	verifier := signature.NewVerifier(d.genesis.Hash, accounts)
@@ -134,12 +137,54 @@ func (b *tipBuilder) noteSnapshot() {
 	}
 }
 
-func (b *tipBuilder) applyBlock(block *chain.Block) error {
-	_, err := b.state.Apply(block)
+func (b *tipBuilder) applyBlock(block *chain.Block) (chain.ExecutedBlock, error) {
+	executed, err := b.state.Apply(block)
 	if err == nil {
 		b.noteSnapshot()
 	}
-	return err
+	return executed, err
+}
+
+// applyAcceptedBlocks executes the accepted blocks of the disk. savesSnapshot is TipRequest.SavesSnapshot.
+func (b *tipBuilder) applyAcceptedBlocks(savesSnapshot bool) error {
+	var manifest snapshot.Manifest
+	var encodedState []byte
+	accepted, delay := b.disk.accepted, int(b.disk.genesis.Parameters.SnapshotDelay())
+	for index, block := range accepted {
+		parentAncestry := b.state.Ancestry
+		executed, err := b.applyBlock(block)
+		if err != nil {
+			return err
+		} else if !savesSnapshot {
+			continue
+		}
+		if err := b.storeBlock(executed, parentAncestry); err != nil {
+			return fmt.Errorf("store block %d: %w", block.Height, err)
+		}
+		if index+delay >= len(accepted) || !b.state.IsSnapshotDue() {
+			continue
+		}
+		if carrier := accepted[index+delay]; carrier.SnapshotHash == b.commitments[block.Height].Get(carrier.Rules) {
+			encodedState = b.state.Encode()
+			manifest = snapshot.NewManifest(block.Height, block.ID, encodedState)
+		}
+	}
+	if encodedState == nil {
+		return nil
+	}
+	return b.disk.store.SaveSnapshot(manifest, encodedState)
+}
+
+// storeBlock appends the last executed block to the history, with the ID list of the span that it ends.
+func (b *tipBuilder) storeBlock(block chain.ExecutedBlock, parentAncestry *ancestry.Accumulator) error {
+	stored, span := b.disk.store.History, b.state.Ancestry.GetSpan(block.Height)
+	if err := stored.Append(block); err != nil || span.Last != block.Height {
+		return err
+	}
+	if ids := append(parentAncestry.ListOpenIDs(), block.ID); span.Matches(ids) {
+		return stored.StoreIDList(span, ids)
+	}
+	return nil
 }
 
 // applyLockedBlock leaves the state unchanged if block is invalid.
@@ -153,7 +198,8 @@ func (b *tipBuilder) applyLockedBlock(block *chain.Block, commitment chain.Hash,
 	if block.SnapshotHash != commitment {
 		return fmt.Errorf("block %d carries snapshot hash %s, expected %s", block.Height, block.SnapshotHash, commitment)
 	}
-	return b.applyBlock(block)
+	_, err := b.applyBlock(block)
+	return err
 }
 
 // getNextCommitment returns the SnapshotHash of the next block, which has version rules.
