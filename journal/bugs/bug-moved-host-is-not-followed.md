@@ -6,7 +6,10 @@ Found by a model that tested the operator's commands on real processes.
 
 **Cause.** The registry had the new address, but a directory took only additions and removals from it.
 
-**Fix.** A directory that learns of a newer registered address moves the host there, unless the host answers at its recorded address, or another host answers at the new one.
+**Fix.** If a host is silent and the registry has a later address, a directory asks there, and moves the host if that answer has its ID.
+A first fix moved it only when the registry changed, and so missed a host whose old address still answered at that moment.
+
+**Cost.** One more call in each observation while such a host is silent at both addresses.
 
 **Limit.** An `operator.json` from before the move attaches the old address as a silent host. `host remove` forgets it.
 

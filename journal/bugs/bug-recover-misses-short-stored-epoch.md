@@ -17,8 +17,9 @@ Each kind of refusal built its own list, but any `--keep` answered all of them.
 drained node's branch to such a disk, or starts nodes that would catch up on it. After a total loss, the prompt now shows the one node that begins the epoch.
 
 A tester found two mistakes in that fix: the search for running validators moved a lagging node onto the abandoned branch, and `--keep` on a sole empty disk refused its own block after the copy.
+Another found that one unreadable old object made `recover` give up its whole store, and that a refusal offered IDs although a store could not be listed. It now reports only that store.
 
-**Cost.** One ranged read for each object, 16 at a time. An object that cannot be read, unlike a damaged one, fails the listing. Any later epoch of a clone that shares the
+**Cost.** One ranged read for each object, 16 at a time. An object that no store can read may be of any epoch, so it needs `--keep`. Any later epoch of a clone that shares the
 store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.
 
 **Tests.** `TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch`, `TestEpochOfACloneHidesNoOtherStoredEpoch`, `TestRefusalOfSeveralBranchesListsTheirStoredContinuations`,

@@ -30,7 +30,7 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	network := newNetwork(t)
 	first, moved, movedWithoutNodes := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, moved, movedWithoutNodes)
-	other := attachNetwork(t, network)
+	other, informed := attachNetwork(t, network), attachNetwork(t, network)
 	for _, restarted := range []*testAgent{moved, movedWithoutNodes} {
 		restarted.stop()
 		restarted.address, restarted.options.BindHost = newIP+":0", newIP
@@ -40,8 +40,12 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	_, err = Up(t.Context(), network, UpOptions{HostAddresses: addresses})
 	require.NoError(t, err)
 
+	stored, err := network.ReadState()
+	require.NoError(t, err)
+	changeStoredState(t, informed, func(current *spec.State) { current.Registry = stored.Registry }) // As if the old addresses had still answered.
 	require.NoError(t, other.AdoptChanges(t.Context()))
-	for _, directory := range []*apply.Executor{network, other} {
+	require.NoError(t, informed.AdoptChanges(t.Context()))
+	for _, directory := range []*apply.Executor{network, other, informed} {
 		hosts, err := directory.ListHosts()
 		require.NoError(t, err)
 		require.Equal(t, addresses, collections.Map(hosts, func(record inventory.HostRecord) string { return record.Address }))

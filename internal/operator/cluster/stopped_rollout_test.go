@@ -61,7 +61,9 @@ func TestUpMovesTheLastStoppedNodeWithoutStartingItsOldRelease(t *testing.T) {
 	countStarts := func() int {
 		timeline, err := network.ReadEvents()
 		require.NoError(t, err)
-		return len(collections.Filter(timeline, func(event events.Event) bool { return event.Action == events.Start && slices.Contains(event.Nodes, "n0") }))
+		return len(collections.Filter(timeline, func(event events.Event) bool {
+			return event.Action == events.Start && slices.Contains(event.Nodes, "n0")
+		}))
 	}
 	earlierCount := countStarts()
 	_, err = Up(t.Context(), network, UpOptions{ToRelease: "candidate"})

@@ -66,14 +66,16 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 	for _, signed := range o.readRegistries(ctx, current, key.Sign(current.Registry), reports, failures, timeout) {
 		merged = merged.Merge(key.Verify(signed))
 	}
-	updated := current.Clone()
-	hasChanged = updated.ApplyRegistry(merged, reports)
+	updated, movedHosts := current.Clone(), o.findMovedHosts(ctx, current, current.Registry.Merge(merged), failures, timeout)
+	updated.SetHostAddresses(movedHosts)
+	hasChanged = updated.ApplyRegistry(merged, reports) || len(movedHosts) > 0
 	if !hasChanged && bytes.Equal(updated.Registry.Encode(), current.Registry.Encode()) {
 		return false
 	}
 	err := keyErr // The entries are then unverified.
 	if err == nil {
 		err = o.UpdateState(ctx, func(latest *spec.State) error {
+			latest.SetHostAddresses(movedHosts)
 			latest.ApplyRegistry(merged, reports)
 			return nil
 		})
@@ -87,6 +89,23 @@ func (o *Observer) followRegistry(ctx context.Context, current *spec.State, repo
 		}
 	}
 	return hasChanged && err == nil
+}
+
+// findMovedHosts returns, by host ID, the address in registry of each host of failures that answers there instead.
+// Directories may reach one host by different addresses, so the registry alone moves no host.
+func (o *Observer) findMovedHosts(ctx context.Context, current *spec.State, registry inventory.Registry, failures map[string]error, timeout time.Duration) map[string]string {
+	candidates := map[string]string{}
+	for _, record := range current.Hosts {
+		if entry := registry.Hosts[record.ID]; failures[record.Address] != nil && entry.Version > 0 && !entry.IsRemoved && entry.Address != record.Address {
+			candidates[record.ID] = entry.Address
+		}
+	}
+	descriptions, _ := CallHosts(ctx, o.NewHostGroup(current, slices.Collect(maps.Values(candidates))).IgnoreHostIDs(), timeout,
+		func(ctx context.Context, _ string, target host.Host) (host.Description, error) {
+			return target.Describe(ctx)
+		})
+	maps.DeleteFunc(candidates, func(hostID, address string) bool { return descriptions[address].ID != hostID })
+	return candidates
 }
 
 // readRegistries returns the hosts' registries, by their digest. It asks one host for each unknown digest, and then all

@@ -8,6 +8,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/ancestry"
 	"rowena.example/snownet/internal/operator/inventory"
+	"rowena.example/snownet/internal/storage/history"
 )
 
 // mayDescend reports whether their heights and epochs allow later to follow earlier in one chain.
@@ -104,7 +105,10 @@ func (e *BranchError) Error() string {
 	lines := []string{fmt.Sprintf("refused, because %s. Each of these branches may hold accepted transfers that the others lack:", e.Conflict)}
 	for _, branch := range e.Branches {
 		line := fmt.Sprintf("  %s  height %d, epoch %d, on %s", branch.Head.BlockID, branch.Head.Height, branch.Head.Epoch, inventory.FormatNames(branch.Holders))
-		if !branch.CanBeKept && branch.isOnlyStored {
+		if branch.isOnlyStored && branch.Head.Epoch == history.UnknownEpoch {
+			line = fmt.Sprintf("  %s  height %d, on %s (cannot be kept: its object cannot be read, so it may be of any epoch or part of another branch)",
+				branch.Head.BlockID, branch.Head.Height, inventory.FormatNames(branch.Holders))
+		} else if !branch.CanBeKept && branch.isOnlyStored {
 			line += " (cannot be kept: the stores lack a block, or no active node's disk is empty or on this branch)"
 		} else if !branch.CanBeKept {
 			line += " (cannot be kept: no readable disk has its whole chain)"

@@ -133,7 +133,13 @@ func (b *storedBlock) buildBranch() Branch {
 // listLaterEpochs returns the highest block of each epoch after minEpoch that objects hold outside t, the latest epoch first.
 // The network may have abandoned every earlier epoch's chain for it, even a longer one, and even if no surviving host knows of it.
 func (t storedTree) listLaterEpochs(objects []*storedObject, minEpoch uint32) []Branch {
-	later := collections.Filter(objects, func(object *storedObject) bool { return object.epoch > minEpoch && t[object.BlockID] == nil })
+	isRead := map[chain.Hash]bool{}
+	for _, object := range objects {
+		isRead[object.BlockID] = isRead[object.BlockID] || object.epoch != history.UnknownEpoch
+	}
+	later := collections.Filter(objects, func(object *storedObject) bool {
+		return object.epoch > minEpoch && t[object.BlockID] == nil && (object.epoch != history.UnknownEpoch || !isRead[object.BlockID])
+	})
 	slices.SortStableFunc(later, func(a, b *storedObject) int {
 		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.Heights.Last, a.Heights.Last))
 	})
@@ -382,9 +388,10 @@ func (r *recoverer) surveyKeptBranch(ctx context.Context) error {
 	if err == nil {
 		err = refusal.addStoredBranches(ctx, objects)
 	}
-	if err == nil {
-		err = refusal.markKeepableBranches(ctx, objects, r.listActiveHeads())
+	if err != nil { // The refusal would offer a choice against stored branches that it does not list.
+		return wrapBeforeEpoch(err)
 	}
+	err = refusal.markKeepableBranches(ctx, objects, r.listActiveHeads())
 	return errors.Join(wrapBeforeEpoch(refusal), err)
 }
 
@@ -427,7 +434,7 @@ func (e *BranchError) addStoredBranches(ctx context.Context, objects []*storedOb
 // markKeepableBranches sets CanBeKept for each branch that only the stores hold, if objects lead to it from one of roots.
 func (e *BranchError) markKeepableBranches(ctx context.Context, objects []*storedObject, roots []ancestry.Head) (err error) {
 	for index := 0; index < len(e.Branches) && err == nil; index++ {
-		if branch := &e.Branches[index]; branch.isOnlyStored {
+		if branch := &e.Branches[index]; branch.isOnlyStored && branch.Head.Epoch != history.UnknownEpoch {
 			lower := collections.Filter(objects, func(object *storedObject) bool { return object.Heights.First <= branch.Head.Height })
 			_, branch.CanBeKept, err = findStoredRoot(ctx, lower, roots, branch.Head.BlockID)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,24 @@ func TestStoredBlocksExtendTheSurvivorUpToAGap(t *testing.T) {
 	require.EqualValues(t, 30, height)
 	n.recoverChain(false)
 	n.requireEpoch(1, 31, "n0")
+}
+
+func TestUnreadableOldObjectDoesNotCostTheNewerBlocks(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	unreadable, newer := newStoredObject(n.blocks[1:4]...), newStoredObject(n.blocks[4:8]...)
+	unreadable.epoch, unreadable.read = history.UnknownEpoch, func(context.Context) ([]byte, error) { return nil, syscall.EIO }
+	_, err := n.copyFromObjects(unreadable, newer)
+	require.ErrorContains(t, err, "its object cannot be read")
+	n.keepID = newer.BlockID
+	height, err := n.copyFromObjects(unreadable, newer)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, height)
+
+	n.keepID = chain.Hash{}
+	height, err = n.copyFromObjects(unreadable, newStoredObject(n.blocks[1:4]...), newStoredObject(n.blocks[8:]...))
+	require.NoError(t, err, "another store has that object")
+	require.EqualValues(t, 9, height)
 }
 
 func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {

@@ -63,12 +63,8 @@ func (s *State) ApplyRegistry(other inventory.Registry, reports map[string][]hos
 		hostReports, hasAnswered := reports[entry.Host]
 		return hasAnswered && !slices.ContainsFunc(hostReports, func(report host.NodeStatus) bool { return report.Name == entry.Name && isMatch(report) })
 	}
-	previousHosts, previousNodes, merged := s.Hosts, s.Nodes, s.Registry.Merge(other)
-	if moves := s.findRegisteredMoves(merged, reports); len(moves) > 0 {
-		s.Hosts, s.Nodes = slices.Clone(s.Hosts), slices.Clone(s.Nodes)
-		s.ApplyMoves(moves)
-	}
-	s.Registry = merged
+	previousHosts, previousNodes := s.Hosts, s.Nodes
+	s.Registry = s.Registry.Merge(other)
 	if records := s.Registry.UpdateHosts(s.Hosts); !slices.Equal(records, s.Hosts) {
 		s.replaceHosts(records)
 	}
@@ -83,21 +79,15 @@ func (s *State) ApplyRegistry(other inventory.Registry, reports map[string][]hos
 	return !slices.Equal(previousHosts, s.Hosts) || !slices.Equal(previousNodes, s.Nodes)
 }
 
-// findRegisteredMoves returns the argument of ApplyMoves for the address changes that merged has and s.Registry lacks.
-// Directories may reach one host by different addresses, so no host that is in reports loses its address.
-func (s *State) findRegisteredMoves(merged inventory.Registry, reports map[string][]host.NodeStatus) map[string]string {
-	moves, isTaken := map[string]string{}, map[string]bool{}
-	for address := range reports {
-		isTaken[address] = true
-	}
+// SetHostAddresses is ApplyMoves for addresses that are indexed by host ID, so that a repetition changes nothing.
+func (s *State) SetHostAddresses(addressesByID map[string]string) {
+	moves := map[string]string{}
 	for _, record := range s.Hosts {
-		stored, entry := s.Registry.Hosts[record.ID], merged.Hosts[record.ID]
-		hasMoved := !entry.IsRemoved && entry.Version > stored.Version && entry.Address != stored.Address && entry.Address != record.Address
-		if _, hasAnswered := reports[record.Address]; hasMoved && !hasAnswered && !isTaken[entry.Address] {
-			moves[record.Address], isTaken[entry.Address] = entry.Address, true
+		if address := addressesByID[record.ID]; address != "" {
+			moves[record.Address] = address
 		}
 	}
-	return moves
+	s.ApplyMoves(moves)
 }
 
 // ApplyMoves changes the addresses at once, since two hosts may have swapped theirs. A silent host

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ import (
 
 // maxHeaderReads bounds the concurrent reads of ListStoreObjects.
 const maxHeaderReads = 16
+
+// UnknownEpoch stands in StoreListing.Epochs for an object that cannot be read, which may be of any epoch.
+const UnknownEpoch = math.MaxUint32
 
 // StoreListing is the result of ListStoreObjects.
 type StoreListing struct {
@@ -62,13 +66,20 @@ func (s *objectStore) readEpochs(ctx context.Context, objects []BlockObject, siz
 			prefix, err := callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
 				return bucket.ReadRange(ctx, object.Key, 0, min(sizes[object.Key], int64(blockLengthSize+chain.MaxHeaderSize)))
 			})
+			var epoch uint32
 			if err != nil && !objectstore.IsRepairable(err) {
-				return err
+				// Only the failure of the whole store fails the listing, since its other objects may hold the newest blocks.
+				if s.isMarked && s.checkMarker(ctx) != nil || ctx.Err() != nil {
+					return err
+				}
+				epoch = UnknownEpoch
+			} else if header, id, err := decodePayloadHeader(prefix); err == nil && id == object.BlockID {
+				epoch = header.Epoch
 			}
-			if header, id, err := decodePayloadHeader(prefix); err == nil && id == object.BlockID && header.Epoch > 0 {
+			if epoch > 0 {
 				mutex.Lock()
 				defer mutex.Unlock()
-				epochs[object.Key] = header.Epoch
+				epochs[object.Key] = epoch
 			}
 			return nil
 		})

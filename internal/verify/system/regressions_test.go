@@ -3,6 +3,7 @@ package system
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -166,6 +167,13 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 		w.recoverWithoutUnreadDisks(operator, nil)
 		remount()
 		w.sleep(time.Minute)
+		w.requireCommand(operator, "down")
+		store := filepath.Join(w.directory, "store0")
+		w.requireSuccess(os.Rename(store, store+".unmounted"))
+		if refused, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || strings.Contains(refused.getErrorText(), "--keep") {
+			w.fail("P1", "%s has offered a choice without the store's branches: %s", refused, refused.getErrorText())
+		}
+		w.requireSuccess(os.Rename(store+".unmounted", store))
 		wipeNodes(w.listNodeDirectories()...)
 		recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil)
 		stored := regexp.MustCompile(`(?m)([0-9a-f]{64}) +height (\d+), epoch [1-9]\d*, on file://\S+$`).FindStringSubmatch(recovery.getErrorText())
