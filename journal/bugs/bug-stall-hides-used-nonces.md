@@ -8,6 +8,8 @@
 
 **Fix.** Such an outcome is a failed read, which is retried. That also covers the refunds of `check`. `--keep-nonces` and `--resume` read their accounts only from a node that reaches a quorum.
 
+A second tester (a model) then got the double payment from another directory. It read a node that trailed by a second and still reported `serving`. So a command now releases its lease with its position, the agents keep the latest for 15 s, and those two replays read at that height or above. That fails only if every agent of the leases restarts within that second.
+
 **Cost.** Those two replays fail, with nothing sent, if a stall outlasts their first 15 s.
 
-**Tests.** `TestUsedNonceIsNotReportedUnusedByAStalledNode` and `TestRowsWithNoncesAreNotComparedWithAStalledNodesChain`. `TestGeneratorOnAnAgentIgnoresADroppedEpoch` reached its generator only through this bug. Its node now stalls after the look-ups, and its assertions are unchanged.
+**Tests.** `TestUsedNonceIsNotReportedUnusedByAStalledNode`, `TestLeaseReadsAtTheLastAnswerOfAnotherDirectory` and `TestRowsWithNoncesAreNotComparedWithAStalledNodesChain`. `TestGeneratorOnAnAgentIgnoresADroppedEpoch` reached its generator only through this bug. Its node now stalls after the look-ups, and its assertions are unchanged.

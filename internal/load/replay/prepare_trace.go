@@ -43,7 +43,7 @@ func (r *run) prepareRecordedLoad(ctx context.Context) error {
 	}
 	openReader := r.ledger.OpenReader
 	if r.options.KeepNonces || r.isResumed() {
-		openReader = r.ledger.OpenServingReader // A stalled node may lack the blocks in which an earlier run has paid a row.
+		openReader = r.lease.OpenServingReader // A stalled or trailing node may lack the blocks in which an earlier run has paid a row.
 	}
 	current, err := r.readLeasedAccounts(ctx, openReader)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/payments/accountset"
 	"rowena.example/snownet/internal/platform/clock"
@@ -56,6 +57,8 @@ type conflicts struct {
 	IsShared bool `json:"is_shared,omitempty"`
 	// IsRenewed answers leaseRequest.RenewedID.
 	IsRenewed bool `json:"is_renewed,omitempty"`
+	// ReleasedPosition is an agent's releasedPosition, or zero.
+	ReleasedPosition client.Position `json:"released_position,omitzero"`
 }
 
 func (c *conflicts) addLease(live, requested leaseRecord, isHolderRunning bool) {
@@ -85,6 +88,8 @@ type Lease struct {
 	record leaseRecord
 	lock   *flock.Flock
 	conflicts
+	// minPosition is the latest ReleasedPosition that an agent has reported.
+	minPosition client.Position
 	// numberedAccounts are those whose nonces the holder chooses.
 	numberedAccounts accountset.Set
 	// pendingFile is nil until the first AddPending. It has pendingCount nonces.

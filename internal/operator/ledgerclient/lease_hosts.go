@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowena.example/snownet/client"
+	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/operator/host"
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/clock"
@@ -34,6 +36,8 @@ const (
 type leaseRequest struct {
 	// ReleasedIDs are removed first.
 	ReleasedIDs []string `json:"released_ids,omitempty"`
+	// ReleasedPosition covers every answer that the holder of ReleasedIDs got.
+	ReleasedPosition client.Position `json:"released_position,omitzero"`
 	// RenewedID, unless it is empty, renews a lease that the agent has, without the cost of its accounts.
 	RenewedID string `json:"renewed_id,omitempty"`
 	// Lease, unless nil, is renewed, or added if it has a fixed nonce or no other lease excludes it.
@@ -47,13 +51,30 @@ type hostLease struct {
 	addedAt, renewedAt time.Time
 }
 
+// releasedPosition is the latest position with which a lease of one network was released. An agent keeps it for
+// hostLeaseExpiry, which is longer than a node that lacks that block reports that it serves.
+type releasedPosition struct {
+	position   client.Position
+	releasedAt time.Time
+}
+
+func isLaterPosition(a, b client.Position) bool {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height)) > 0
+}
+
 // NewLeaseTask returns the task with which an agent keeps the leases of all operators.
 func NewLeaseTask() host.AnyTask {
 	var mutex sync.Mutex
-	leases := map[string]hostLease{}
+	leases, released := map[string]hostLease{}, map[chain.Hash]releasedPosition{}
 	return leaseTask{Name: leaseTaskName, Run: func(_ context.Context, _ *host.Local, request leaseRequest) (found conflicts, _ error) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		maps.DeleteFunc(released, func(_ chain.Hash, last releasedPosition) bool { return time.Since(last.releasedAt) > hostLeaseExpiry })
+		for _, id := range request.ReleasedIDs {
+			if lease, exists := leases[id]; exists && isLaterPosition(request.ReleasedPosition, released[lease.GenesisHash].position) {
+				released[lease.GenesisHash] = releasedPosition{request.ReleasedPosition, time.Now()}
+			}
+		}
 		maps.DeleteFunc(leases, func(id string, lease hostLease) bool {
 			return time.Since(lease.renewedAt) > hostLeaseExpiry || slices.Contains(request.ReleasedIDs, id)
 		})
@@ -64,6 +85,7 @@ func NewLeaseTask() host.AnyTask {
 		if request.Lease == nil {
 			return found, nil
 		}
+		found.ReleasedPosition = released[request.Lease.GenesisHash].position
 		requested, isRenewal := leases[request.Lease.ID]
 		if requested.renewedAt = time.Now(); !isRenewal {
 			requested.leaseRecord, requested.addedAt = *request.Lease, requested.renewedAt
@@ -111,6 +133,9 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 	for _, found := range slices.DeleteFunc(responses, func(found *conflicts) bool { return found == nil }) {
 		l.Blocker, l.IsShared = cmp.Or(l.Blocker, found.Blocker), l.IsShared || found.IsShared
 		l.SharedIDs = append(l.SharedIDs, found.SharedIDs...)
+		if isLaterPosition(found.ReleasedPosition, l.minPosition) {
+			l.minPosition = found.ReleasedPosition
+		}
 	}
 	if l.releaseOnHosts != nil {
 		return err
@@ -130,9 +155,19 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 	l.releaseOnHosts = func() {
 		stopRenewal()
 		renewal.Wait()
-		_, _ = l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}}) // After a failure, the lease expires.
+		// After a failure, the lease expires.
+		_, _ = l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}, ReleasedPosition: l.client.GetPosition()})
 	}
 	return err
+}
+
+// OpenServingReader is that of Client, and also reflects the answers of earlier holders in other directories.
+func (l *Lease) OpenServingReader(ctx context.Context) (*Reader, error) {
+	reader, err := l.client.OpenServingReader(ctx)
+	if err == nil && reader.nodes[0].status.Position.Epoch == l.minPosition.Epoch {
+		reader.MinHeight = max(reader.MinHeight, l.minPosition.Height)
+	}
+	return reader, err
 }
 
 // announceOnHosts registers l with the agents in the background, until it is released.

@@ -10,6 +10,8 @@ import (
 
 	"rowena.example/snownet/client"
 	"rowena.example/snownet/internal/chain"
+	"rowena.example/snownet/internal/operator/host"
+	"rowena.example/snownet/internal/payments/accountset"
 )
 
 func TestUsedNonceIsNotReportedUnusedByAStalledNode(t *testing.T) {
@@ -27,4 +29,32 @@ func TestUsedNonceIsNotReportedUnusedByAStalledNode(t *testing.T) {
 	network.Nodes[0].SetHealth(client.HealthServing)
 	require.NoError(t, lookUpNonce(t.Context()))
 	require.Equal(t, []NonceState{NonceUsed}, states)
+}
+
+// The first holder got an answer from a block that the only node has yet to accept.
+func TestLeaseReadsAtTheLastAnswerOfAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		epoch        uint32
+		isReadRaised bool
+	}{"same epoch": {0, true}, "another epoch": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			network, first := startNetwork(t)
+			agent := taskAgent{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), leaseTask: NewLeaseTask()}
+			first.network = agentNetwork{network, agent}
+			lease, err := first.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+			require.NoError(t, err)
+			first.AddPosition(client.Position{Height: 1000, BlockID: chain.Hash{1}.String(), Epoch: test.epoch})
+			require.NoError(t, lease.Release())
+
+			second, err := New(agentNetwork{&testNetwork{Network: network.Network, directory: t.TempDir()}, agent})
+			require.NoError(t, err)
+			lease, err = second.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+			require.NoError(t, err)
+			defer func() { require.NoError(t, lease.Release()) }()
+			reader, err := lease.OpenServingReader(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, test.isReadRaised, reader.MinHeight == 1000)
+		})
+	}
 }
