@@ -136,7 +136,7 @@ history, or above the head of their chain, is ignored with a warning. `snownet a
 ### History and look-ups
 
 Backfill runs only while the node is `serving`. An archive node fetches everything, at
-`--backfill-mib-per-second` (16). Another node extends its history to 64 MiB, about 760,000
+`--backfill-mib-per-second` (16). Another node extends its history by 64 MiB, about 760,000
 transfers, at an eighth of that rate. It asks random peers, and stops once five samples in a row lack the blocks.
 `--disable-backfill` turns it off, and `--min-backfill-height` limits it on a node that is not an archive. Every node
 repairs a gap of up to 64 blocks between stored ones, such as damage leaves. A block that no peer holds is skipped.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// recentHistoryBytes is how much one run of a node that is not an archive backfills, and the size up to which
-	// it extends its history downwards: about 760,000 transfers. Older look-ups go through peers.
+	// recentHistoryBytes is how much one run of a node that is not an archive backfills, and how far all runs
+	// extend its history downwards: about 760,000 transfers. Older look-ups go through peers.
 	recentHistoryBytes = 64 << 20
 	// maxRequestsPerSurvey spreads a long backfill over the network, and finds the peers that still
 	// hold the heights that it has reached.
@@ -121,12 +121,13 @@ func (r *backfillRun) isRepair(gap interval.Range) bool {
 	return gap.Last-gap.First < maxRepairBlocks && slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.Last+1 == gap.First })
 }
 
-// getRemainingBytes returns how much of gap a node that is not an archive may still fill. Below its oldest block, all that
-// it stores counts, or each restart would download as much again.
+// getRemainingBytes returns how much of gap a node that is not an archive may still fill. Below its oldest block, the
+// stored backfills of earlier runs count too, or each restart would download as much again. They never prevent a repair.
 func (r *backfillRun) getRemainingBytes(gap interval.Range) int64 {
 	usedBytes := r.storedBytes
-	if !slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.First < gap.First }) {
-		usedBytes = max(usedBytes, r.history.SumBlockBytesAbove(gap.Last))
+	isOldest := !slices.ContainsFunc(r.history.ListRanges(), func(stored interval.Range) bool { return stored.First < gap.First })
+	if isOldest && len(interval.Intersect(r.history.ListQuarantinedGaps(), []interval.Range{gap})) == 0 {
+		usedBytes = max(usedBytes, r.history.SumBackfilledBytes())
 	}
 	return max(0, r.maxRecentBytes-usedBytes)
 }

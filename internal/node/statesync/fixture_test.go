@@ -102,6 +102,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 
 // testPeer is one node: its Network, its store, and a Replica that only tracks its head.
 type testPeer struct {
+	files vfs.FileSystem
 	p2p.Peer
 	network   *testNetwork
 	handlers  map[string]p2p.Handler
@@ -115,10 +116,11 @@ type testPeer struct {
 
 // addPeer adds a node that holds the blocks first to last of c, and the given snapshots.
 func (n *testNetwork) addPeer(c *testChain, first, last uint64, snapshotHeights ...uint64) *testPeer {
-	storage, err := store.Open("/data", store.Options{Files: vfs.NewMemory(), RetentionBytes: n.retentionBytes, RequiresCopies: true})
+	files := vfs.NewMemory()
+	storage, err := store.Open("/data", store.Options{Files: files, RetentionBytes: n.retentionBytes, RequiresCopies: true})
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { require.NoError(n.t, storage.Close()) })
-	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage}
+	peer := &testPeer{network: n, handlers: map[string]p2p.Handler{}, storage: storage, files: files}
 	peer.ID, peer.Name = chain.ValidatorID(len(n.peers)+1), fmt.Sprint("n", len(n.peers)+1)
 	peer.client = NewClient(peer, storage.History, runUnlimited)
 	peer.pruner = NewPruner(peer.client, storage, func(_ context.Context, _ uint64, ranges []interval.Range) { n.discardRanges(ranges...) })

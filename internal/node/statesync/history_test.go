@@ -12,6 +12,7 @@ import (
 	"rowena.example/snownet/internal/chain"
 	"rowena.example/snownet/internal/chain/roster"
 	"rowena.example/snownet/internal/platform/interval"
+	"rowena.example/snownet/internal/platform/statefile"
 	"rowena.example/snownet/internal/storage"
 )
 
@@ -202,21 +203,24 @@ func TestBackfillReportsALostBlockAndContinuesBelowIt(t *testing.T) {
 	require.Empty(t, backfiller.ListLostRanges())
 }
 
-func TestRestartExtendsOnlyAHistoryThatIsTooShort(t *testing.T) {
+func TestRestartRepeatsABackfillOnlyToRepair(t *testing.T) {
 	network, c := newTestNetwork(t), newTestChain(19, 0)
-	network.addArchive(c, interval.Range{First: 1, Last: 19})
-	network.addPeer(c, 1, 19)
-	node := network.addPeer(c, 9, 19)
-	node.registerPeers()
-	heldBytes := node.storage.History.SumBlockBytesAbove(0)
-	restartWithLimit := func(maxRecentBytes int64) (firstHeight uint64) {
+	network.addArchive(c, interval.Range{First: 9, Last: 19})
+	node := network.addPeer(c, 15, 19)
+	restartBackfill := func() (firstHeight uint64) {
+		node.registerPeers()
 		backfiller := NewBackfiller(node.client, node.storage.History, 1<<30)
-		backfiller.maxRecentBytes = maxRecentBytes
+		backfiller.maxRecentBytes = 1
 		require.NoError(t, backfiller.FillGaps(t.Context(), false))
 		return node.storage.History.GetNewestRange().First
 	}
-	require.EqualValues(t, 9, restartWithLimit(heldBytes))
-	require.Less(t, restartWithLimit(heldBytes+1), uint64(9))
+	firstHeight := restartBackfill()
+	require.Less(t, firstHeight, uint64(15), "appended blocks must not count, since their oldest segment may have been deleted")
+	network.addPeer(c, 1, 19)
+	require.Equal(t, firstHeight, restartBackfill())
+
+	require.NoError(t, statefile.Write(node.files, "/data/quarantine/1-0000000000000001.ascending.damaged", nil))
+	require.Less(t, restartBackfill(), firstHeight)
 }
 
 func TestDamagedBlockIsRepairedAfterBackfillHasEnded(t *testing.T) {

@@ -423,6 +423,17 @@ func (h *History) SumBlockBytesAbove(height uint64) (size int64) {
 	return size
 }
 
+// SumBackfilledBytes returns the size of the blocks in the segments that backfills have written.
+func (h *History) SumBackfilledBytes() (size int64) {
+	for _, segment := range h.listSegments() {
+		if segment.direction == descending {
+			_, length := segment.getExtent()
+			size += length
+		}
+	}
+	return size
+}
+
 // SetArchive switches between keeping all history and keeping Options.RetentionBytes of it.
 func (h *History) SetArchive(isArchive bool) { h.isArchive.Store(isArchive) }
 
