@@ -95,22 +95,26 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
 // headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000.
-var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tsd|mio|mrd|000s?)($|[\W_])`)
+var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|in[ _][KM]|tsd|mio|mrd|000s?)($|[\W_])`)
 
-var headerCentsPattern = regexp.MustCompile(`(?i)(^|[\W_])(cents?|pence)($|[\W_])`)
+var headerCentsPattern = regexp.MustCompile(`(?i)(^|[\W_])(cents?|cts|pence|minor(units?)?)($|[\W_])`)
 
-// camelCasePattern matches the boundary between two words, as in amountCents.
-var camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
+// These match the boundary between two words of a header, as in amountCents and in AMOUNTINCENTS.
+var (
+	camelCasePattern  = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
+	amountWordPattern = regexp.MustCompile(`(?i)(amount|amt|value|total|price|balance|betrag)(in)?`)
+)
 
 // readHeaderCurrency returns the ISO 4217 code or else the symbol in the header of amountColumn, as in "Amount (€)".
 // A multiplier is an error. So is a symbol such as ¢, unless isScaled.
 func readHeaderCurrency(table *tabular.Reader, amountColumn int, isScaled bool) (code, symbol string, err error) {
 	header := table.GetHeader(amountColumn)
-	bothSpellings := header + "\n" + camelCasePattern.ReplaceAllString(header, "$1$3 $2$4") // kEUR is one word.
+	// The unchanged header counts too, since kEUR is one word.
+	spellings := header + "\n" + camelCasePattern.ReplaceAllString(header, "$1$3 $2$4") + "\n" + amountWordPattern.ReplaceAllString(header, "$1 $2 ")
 	switch match, label := headerCodePattern.FindStringSubmatch(header), headerSymbolPattern.FindString(header); {
-	case headerMultiplierPattern.MatchString(bothSpellings):
+	case headerMultiplierPattern.MatchString(spellings):
 		err = table.WrapError(amountColumn, errors.New("the header names a multiplier; convert the amounts, and remove it from the header"))
-	case !isScaled && (strings.ContainsAny(label, "¢￠") && label != "GH¢" || headerCentsPattern.MatchString(bothSpellings)): // GH¢ is the Ghanaian cedi.
+	case !isScaled && (strings.ContainsAny(label, "¢￠") && label != "GH¢" || headerCentsPattern.MatchString(spellings)): // GH¢ is the Ghanaian cedi.
 		err = table.WrapError(amountColumn, errors.New("the header names a minor unit; convert the amounts, or import an export with --scale 2"))
 	case match != nil && slices.Contains(minorUnitCodes, match[1]):
 		code = match[1]

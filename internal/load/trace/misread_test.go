@@ -400,6 +400,8 @@ func TestHeaderWithAMultiplierIsRefused(t *testing.T) {
 func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
 	for header, expected := range map[string]string{
 		"amountCents": "--scale", "amountUSDCents": "--scale", "Betrag in Cent": "--scale", "amountInThousands": "multiplier", "amount kEUR": "multiplier",
+		"amountcents": "--scale", "AMOUNTINCENTS": "--scale", "amount_minor": "--scale", "amountMinorUnits": "--scale", "amount_cts": "--scale",
+		"amountInK": "multiplier", "amountink": "multiplier", "amount_in_kes": "", "amountinr": "", "amount_in": "", "amountcentral": "",
 		"recentAmount": "", "amountCentral": "", "netUSD": "", "paymentAmountEUR": "",
 	} {
 		_, _, err := importExport(t, "from,to,"+header+"\na,b,1000\n", ImportOptions{AmountColumn: header})
