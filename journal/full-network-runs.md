@@ -107,3 +107,70 @@ The round used 361 core-hours.
 **Question.** The third round's faults ran on release 4, on a generated chain, with an archive that lost no unsynced write, and two of its audits left P2 `unchecked`. With the default `--verify shared` and the fixes since then,
 do 2,000 validators at 5,000/s lose or change an answer, or break P3, on a chain of 50,000,000 transfers that consensus has decided? One machine has neither 2,000 validators, nor real cuts, nor power losses.
 And does [the full network's overload](where-the-time-goes.md#after-the-changes) still halve its goodput, now that the gap limit is out of the way?
+
+**No answer was lost or wrong. P3 was missed in the first rolling upgrade, after both heals of a cut site, and after the power loss of all machines.**
+
+All machines were Zen 4 with IFMA. On a sample of 99, the hypervisor took 6% of the median one and 18% at the 95th percentile, and validators logged over 2,000 times that their process had not run for a second or more.
+The three archive nodes had four-core hosts. Two of them each had a disk of their own that a power loss rolls back, and the third lost no unsynced write, nor did the nine other validators of those hosts.
+
+**The chain.** The archive nodes alone decided 50,700,000 transfers in ten minutes, at 90,000 to 100,000/s. All twelve replays passed P1 and P2. That rate is about their capacity, so ten failed P3, with up to 22 s.
+Five `add` commands then grew the idle network from 3 to 2,000 validators in two minutes, with at least five demotions during the last one.
+
+### Faults at 5,000/s
+
+Each row is one phase, in this order, under `audit --follow`. A transfer belongs to the phase in which it was sent, and only conflict-free ones are counted. Agents, generators and the audit ran `647bfd79` throughout.
+The fifth that paused or lost power had 396 validators, one of them an archive node.
+
+| Validators on `647bfd79` | Latency | Over 2 s |
+| --- | --- | --- |
+| No fault, 40 s | 170/315/584 | 0 |
+| A join, which took 5 s | 170/298/529 | 0 |
+| `fault pause` of a fifth for 20 s; the next 20 s | 163/499/949; 170/347/557 | 0 |
+| `churn` for 60 s: 10 joins, 11 drains, 15 restarts and 24 crashes | 170/347/757 | 0 |
+| A rolling upgrade to a second build, which took 58 s | 255/**2,016**/**3,077** | **2,770** of 273,564 |
+| A fifth of the machines pause for 25 s; the next 30 s | 171/517/912; 182/356/601 | 0 |
+| They lose power for 20 s; the 53 s from their start | 175/796/1,406; 187/395/965 | 0 |
+| One site is really cut off for about 40 s, with its generator | 174/46,809/51,070 | 53,882, that generator's third, which P3 exempts |
+| The 55 s after the heal | 208/**8,755**/**10,210** | **22,236,** in the first 10 s |
+| All validators' machines lose power, and start 22 s later | The stall's transfers took up to 39,670 | Exempt |
+| From the moment at which 80% served, 8 s after the start | The slowest took **11,040** | **19,476,** in the first 9 s |
+| The same cut again | 187/50,479/55,143 | 54,084, exempt |
+| The 34 s after the heal | 268/**9,761**/**12,814** | **13,117,** in the first 11 s |
+
+A real heal took 5 to 10 s to reach all machines, and "after the heal" begins when it had. The count after the power loss is that of the later audit without `--follow`. The following one left 16,246 of those `unchecked`.
+
+| Then, with `5030cb83` | Latency | Over 2 s |
+| --- | --- | --- |
+| A rolling upgrade to it, 84 s | 258/726/1,331 | 0 |
+| `fault partition` of a site for 30 s; the next 26 s | 217/700/1,724; 259/920/1,433 | 0 |
+| A rollback to `647bfd79`, 162 s | 247/591/963 | 0 |
+| The upgrade again, 60 s | 259/546/975 | 0 |
+| The real cut, but the site's generator reaches all sites; the 26 s after the heal | 204/**1,116**/2,043; 227/516/799 | 4 as the cut began, exempt; 0 |
+
+Each of the five following audits compared every node, and passed P1, P2 and P5, and P4 once there had been a cut. Afterwards `audit --replay-all` executed all 56,645,424 transfers,
+and found in that chain the 1,714,455 answers of the machine faults. Another audit found 4,500,000 answers from the first minutes of the chain.
+
+**The upgrade's miss** was one episode of 2 s, just after the last batch. All validators were writing a snapshot, and each restarted one was [backfilling another 64 MiB](bugs/bug-restart-repeats-backfill.md), 136 GB in all.
+One block reached 1,345 validators only by a fetch. The proposer was demoted, and so was its first backup, which had restarted 7 s earlier, so no block came for 1.3 s.
+The three later rollouts synced 11, 0.2 and 0.2 GB, and had no late transfer. In the rollback the old code backfilled nothing either, probably because the histories were full by then. With one episode, the backfill is the likely cause and no proven one.
+
+**The heal's miss needs the clients' backlog.** The last row has the same cut and the same catch-up without one, though on the later build, and nothing is late. With it, 55,000 old transfers fill the blocks while 666 validators catch up.
+In the second run four proposers were demoted within 7 s, with gaps of 0.7 to 1.1 s. Two of their machines logged a second without running. A new transfer that misses its block in such a gap turns overdue after 1.5 s, and then waits behind the whole backlog:
+three that I traced were sent once, and waited 8 to 9 s for a block while newer ones overtook them. Nine in ten of the late ones entered through the sites that had never been cut off.
+The power loss left a backlog of 150,000 and had two demotions. I did not trace it.
+
+### Above the reference load
+
+The same network ran `5030cb83`, with histories that were being pruned. The two long runs were under `audit --follow`, which compared all nodes and passed all but P3.
+
+| Run | Result |
+| --- | --- |
+| 30,000/s for 180 s | 591/**2,018**/**4,900**, with **52,554** of 5,076,000 over 2 s, in three episodes. No demotion. The generators sent 1% over 743 ms late, and an audit read the archives at first |
+| 20,000/s; 25,000/s, for 15 s each and not audited | 441/844/1,186; 1,498/**5,407**/**7,050**. The audit of the run above was still reading |
+| 60,000/s for 60 s, three times that capacity | **25,600/s** were answered until the backlog had gone after 140 s, and 18,000 to 38,000/s in each 10 s of the first 120. No demotion, 19 million refusals, and at most 296 MiB resident, or 308 on an archive node |
+| 5,000/s, from 9 s after that backlog | 230/370/574. The replay's own start took 5 s, so the fifth second was not measured |
+
+So **30,000/s miss their goal on these machines,** whose capacity was about 20,000/s by two short probes. The overload kept more than that capacity, but only 86% of the 29,800/s that the first run carried.
+In both long runs the slowest validators were **evicted,** and rejoined by themselves once the load had ended: the roster fell to 1,959 and to 1,925. I did not trace that, and did not run release 4 on these machines.
+
+The round used 511 core-hours.
