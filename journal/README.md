@@ -7,7 +7,7 @@ thresholds in more detail than the manual gives, as they were at the commit that
 Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 [cost-of-fixes](cost-of-fixes.md) measures them together, and [weakened-tests](weakened-tests.md) reviews the checks that had been loosened.
 [regression-tests](regression-tests.md) checks that the tests fail without their fixes.
-[open-leads](open-leads.md) lists suspected bugs that nobody has reproduced, and [open-finds](open-finds.md) has scripts that reproduce open ones.
+[open-leads](open-leads.md) lists suspected bugs that nobody has reproduced, and [open-finds](open-finds.md) has scripts that reproduce earlier bugs on real processes.
 
 | Area | Entry | Decides |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cau
 | | [client-positions](client-positions.md), [payment-identity](payment-identity.md) | How a client learns of a lost answer; references and resumable replays |
 | | [replay-start](replay-start.md), [statement-cursors](statement-cursors.md), [nonce-store-checksums](nonce-store-checksums.md) | What a client keeps, and how it names its chain |
 | | [store-markers](store-markers.md) | How a history store is proven, and who may mark one |
-| | [fault-model-limits](fault-model-limits.md) | Why five kinds of loss have no fix |
+| | [fault-model-limits](fault-model-limits.md) | Which losses have no fix, and why |
 | | [backup](backup.md) | What a backup holds, and how new nodes get it |
 | | [cost-of-proofs](cost-of-proofs.md) | What these mechanisms cost together |
 | | [input-without-effect](input-without-effect.md), [verdicts-without-evidence](verdicts-without-evidence.md) | Refusing ignored input; exit status 3 |

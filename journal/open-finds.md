@@ -1,7 +1,7 @@
-# Open finds
+# Scripts that reproduce earlier bugs
 
-Models that tested payments, drains, recovery and distant sites reproduced these bugs on real processes. None is fixed.
-The names are those of the [known issues](../README.md#known-issues).
+Models that tested payments, drains, recovery and distant sites reproduced these bugs on real processes. The results are those at the time of each find.
+[bugs/](bugs) records what was done about them, and the [known issues](../README.md#known-issues) list what is open today.
 
 ```sh
 go build ./cmd/snownet
@@ -27,7 +27,7 @@ The first two cases have five nodes, and are drain-waits-for-decided-transfers. 
 
 The next case has six nodes. It ran twice and its control once, at db7eb72.
 
-| Case | Known issue | Trigger | Result | Control |
+| Case | Bug | Trigger | Result | Control |
 | --- | --- | --- | --- | --- |
 | `full-disk-stale-roster` | drain-waits-behind-stale-roster | The disk of n4 fills under load, and one `drain` names n1 to n5 | The drain times out at 40 s. n4 reports about 180 pending transfers, and 2 live nodes of 6. One other node is still `draining` too | Only n4 is drained: 7 s |
 
@@ -45,7 +45,7 @@ The tester also ended `failed-recovery` by reinstalling two hosts and moving the
 
 The other two cases start with three nodes, and end with two accepted transfers for one nonce. Each and its control ran once, at the commit that added them.
 
-| Case | Known issue | Trigger | Control |
+| Case | Bug | Trigger | Control |
 | --- | --- | --- | --- |
 | `silent-quorum` | forced-recover-beside-later-quorum | A second directory adds six validators, whose hosts are then killed. The first three hosts are restored from earlier images, and `recover --force` runs | The six keep running, and `recover` refuses |
 | `silent-survivor` | up-beside-silent-survivors | A second directory recovers with n2 alone, whose host is then killed. The other two hosts are reinstalled with their old data directories, and `up` runs | The host of n2 answers during `up` |
@@ -62,7 +62,7 @@ The script uses `--site-rtt` and sends only the first request. The tester delaye
 
 The next two cases have four nodes. Each and its control ran once, at db7eb72.
 
-| Case | Known issue | Trigger | Result | Control |
+| Case | Bug | Trigger | Result | Control |
 | --- | --- | --- | --- | --- |
 | `foreign-history` | foreign-history-counted-as-dropped | Above height 220, the network stops and n3 gets another network's `history/` of about 3,000 blocks. `recover --force` runs | `audit` fails P1 for 2,839 dropped blocks | n3 keeps its history |
 
@@ -70,7 +70,7 @@ The next two cases have four nodes. Each and its control ran once, at db7eb72.
 
 Three nodes. The case needs `--release-2 BINARY`. It and its control ran once, at db7eb72.
 
-| Case | Known issue | Trigger | Result | Control |
+| Case | Bug | Trigger | Result | Control |
 | --- | --- | --- | --- | --- |
 | `relinked-releases` | linked-releases-outlast-deletion | Release 2 runs `up --release candidate` with a linked `releases/`. After `down --delete`, the current binary does the same with the same link target | n0 runs release 2 | No link |
 

@@ -55,7 +55,7 @@ And a resume paid a row that `--keep-nonces` had paid meanwhile: a test paid 11 
 
 A resume also looks up its rows' own nonces. The cost is one look-up for each shifted row whose own nonce is used, and a refusal if that history is discarded. It was not timed.
 
-A tester found the reverse order open: a killed `--keep-nonces` replay, a renumbered one, and then the resume of the first. That resume now repeats the search.
+A tester (a model) found the reverse order open: a killed `--keep-nonces` replay, a renumbered one, and then the resume of the first. That resume now repeats the search.
 
 ## The rules in detail, at `f21ef4da`
 

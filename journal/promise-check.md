@@ -271,7 +271,7 @@ wrong signature check or flooding client. The simulator covers all four.
 
 ## At four fifths of the capacity
 
-A model that wrote none of the product compared the brief, the earlier docs and the new manual's README, API, access and SDK pages with the checks.
+A model that wrote none of the product compared the requirements, the earlier docs and the new manual's README, API, access and SDK pages with the checks.
 P1 to P5 are unchanged. The runs above were far below the capacity, and left out the features in this table.
 
 | Promise | Covered by |
@@ -329,7 +329,7 @@ In runs 22 and 25, a fifth paused, killed or cut off, and a site cut off, kept P
 - **N, the system.** A rolling upgrade alone starts such a backlog. Restarted nodes replay their logs and verify signatures on the cores that the others need. No profile had a single hot spot.
 - **O, the system.** Look-ups of settled nonces, for a resumed replay and for resends, took over half of the CPU time, with a fifth in TLS handshakes between peers. `91360bb1` addresses that. Run 7 has it, and accepted 7,900/s.
 - **P, the recorder.** `pooled_transfers` was 33,151, but it is the sum of two queues and the documented cap is for one. The check now allows twice that cap, as the simulator does.
-  Three streams ended after the heartbeats `catching_up` and `lagging`. My first correction excused any stream that had ever been `catching_up`, which a reviewer refused. It now does so only until the node serves again.
+  Three streams ended after the heartbeats `catching_up` and `lagging`. My first correction excused any stream that had ever been `catching_up`, which a reviewing model refused. It now does so only until the node serves again.
 - **Q, not traced.** An archive node's stream of the whole chain timed out after 100 s. I blamed the recorder, which read twice from that node and no longer does, but run 27 has two such timeouts.
 
 ### The repeat on the last code

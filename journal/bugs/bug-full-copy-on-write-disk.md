@@ -1,6 +1,6 @@
 # `down` and `drain` failed on a full copy-on-write disk
 
-A limit that the developers had documented.
+A limit that the developers (models) had documented.
 
 **Symptom.** On a full Btrfs, `drain` could not reserve its node, and `down` and `down --delete` could not update the nodes' records.
 

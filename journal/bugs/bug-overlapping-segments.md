@@ -1,6 +1,6 @@
 # Overlapping history segments gave wrong ranges, and could lose blocks
 
-The developers noticed that `ListRanges` and `MergeRanges` differ. The loss was found while writing the test.
+The developers (models) noticed that `ListRanges` and `MergeRanges` differ. The loss was found while writing the test.
 
 **Symptom.** Segments overlap if one backup is copied over another. `ListRanges` then returned overlapping ranges, and reads missed stored blocks. An old `.open` file beside its own `.sealed` successor replaced the longer file when it was sealed.
 

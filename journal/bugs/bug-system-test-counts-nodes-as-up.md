@@ -12,6 +12,6 @@ The second error showed in seeds 10677 and 10687, and failed 1 of 110 runs of `s
 **Fix.** The action reports its faults like the others, and the monitor keeps the last known size. The limit of 2 s and the definition of a node that is up are unchanged.
 A late transfer now reports its real latency and the end of the record.
 
-An independent reviewer confirmed both errors, and found the first correction too broad: a fault of one data directory exempted every node of its machine. It now exempts that node alone.
+Another model confirmed both errors, and found the first correction too broad: a fault of one data directory exempted every node of its machine. It now exempts that node alone.
 
 **Test.** `TestLateTransferReportsItsLatencyAndTheRecord`. `TestEachCheckCanFail` still fails P3.

@@ -1,6 +1,6 @@
 # Outcomes that release 1 stored can stay unavailable (partly open)
 
-A limit that the developers had documented.
+A limit that the developers (models) had documented.
 
 **Symptom.** After the upgrade of a network that has pruned its history and has no archive node, a look-up below the oldest snapshot
 gets 503 for good if its block changed the roster, lies below a gap, or shares an account with a wrong outcome above it.

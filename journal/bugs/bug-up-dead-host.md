@@ -1,6 +1,6 @@
 # `up` with a dead host took 3 minutes to fail
 
-Found by the developers of release 2.
+Found by the developers of release 2 (models).
 
 **Symptom.** Without `--timeout`, `up` kept polling a silent host until its progress timeout.
 
