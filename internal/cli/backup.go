@@ -97,7 +97,9 @@ original network gets chain_replaced. With --hosts, first run 'snownet init' as 
 // runOnBucket opens location, calls run and prints its report, which verb introduces.
 func (a *application) runOnBucket(ctx context.Context, location string, mayCreate bool, verb string, run func(*objectstore.Bucket) (*backup.Report, error)) error {
 	bucket, err := objectstore.Open(ctx, vfs.OS{}, location, mayCreate)
-	if err != nil {
+	if ctx.Err() != nil {
+		return fmt.Errorf("open the backup's location: %w", context.Cause(ctx))
+	} else if err != nil {
 		return newUsageError("open the backup's location: %w", err)
 	}
 	report, err := run(bucket)

@@ -8,6 +8,6 @@ Found by a model that tested the operator's commands on real processes.
 
 **Fix.** A join above the target needs room for a drain.
 
-**Cost.** While faults use up the limit, `churn` skips every turn. Without faults, a run can still end up to `--max-down` above its first size.
+**Cost.** While faults use up the limit, `churn` skips every turn. Without faults, a run can still end up to `--max-down` above its first size, so repeated runs drift (`TestRepeatedChurnKeepsTheSize`, an expected failure). Allowing joins only below the target would make them drift downwards.
 
 **Test.** `TestChurnDoesNotGrowTheNetworkWhileNoNodeMayLeave`.

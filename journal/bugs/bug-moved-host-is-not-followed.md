@@ -11,6 +11,6 @@ A first fix moved it only when the registry changed, and so missed a host whose 
 
 **Cost.** One more call in each observation while such a host is silent at both addresses.
 
-**Limit.** An `operator.json` from before the move attaches the old address as a silent host. `host remove` forgets it.
+**Limit.** An `operator.json` from before the move attaches the old address as a silent host. `host remove` forgets it. The registry keeps no earlier address, and dropping each silent address that it lacks would hide a host that release 4 has added. The test has that as an expected failure.
 
 **Test.** `TestHostIsTakenBackAtANewAddress`.

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"rowena.example/snownet/internal/operator/observe"
 	"rowena.example/snownet/internal/operator/spec"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 func TestHostIsTakenBackAtANewAddress(t *testing.T) {
@@ -30,6 +33,7 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	network := newNetwork(t)
 	first, moved, movedWithoutNodes := startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{}), startAgent(t, network, host.Options{})
 	startOnAgents(t, network, 2, first, moved, movedWithoutNodes)
+	oldAddresses := []string{first.address, moved.address, movedWithoutNodes.address}
 	other, informed := attachNetwork(t, network), attachNetwork(t, network)
 	for _, restarted := range []*testAgent{moved, movedWithoutNodes} {
 		restarted.stop()
@@ -55,6 +59,15 @@ func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 		require.True(t, status.IsServing() && strings.HasPrefix(status.PeerAddress, newIP), "%+v", status)
 		require.Equal(t, status.Node, nodes[1])
 	}
+
+	require.NoError(t, errors.Join(Attach(t.Context(), other, network.GetPath(spec.OperatorFileName), oldAddresses), other.AdoptChanges(t.Context())))
+	attached, err := other.ListHosts()
+	require.NoError(t, err)
+	var violation error
+	if len(attached) != len(addresses) {
+		violation = fmt.Errorf("the directory lists %d hosts, expected %d", len(attached), len(addresses))
+	}
+	knownissue.ExpectFailure(t, "old-operator-file-keeps-moved-address", violation)
 
 	_, port, _ := net.SplitHostPort(first.address)
 	_, err = Up(t.Context(), network, UpOptions{HostAddresses: []string{"localhost:" + port}})

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"rowena.example/snownet/internal/operator/inventory"
 	"rowena.example/snownet/internal/platform/collections"
+	"rowena.example/snownet/internal/platform/knownissue"
 )
 
 // checkDrain is the decision that lets the named nodes leave.
@@ -136,6 +138,24 @@ func TestChurnDoesNotGrowTheNetworkWhileNoNodeMayLeave(t *testing.T) {
 	action, _, err := ChurnLimits{TargetSize: 11, DownLimit: 2}.ChooseAction(current, 0, random)
 	require.NoError(t, err)
 	require.Equal(t, ChurnJoin, action)
+}
+
+// A run may end after any action, and the next one takes the size that it finds as its target.
+func TestRepeatedChurnKeepsTheSize(t *testing.T) {
+	letters, random := "Avvvvv", rand.New(rand.NewPCG(1, 0))
+	for runCount := 0; runCount < 100 && 5 <= len(letters) && len(letters) <= 7; runCount++ {
+		action, _, err := ChurnLimits{TargetSize: len(letters), DownLimit: 1}.ChooseAction(buildInventory(letters), 0, random)
+		if require.NoError(t, err); action == ChurnJoin {
+			letters += "v"
+		} else if action == ChurnDrain {
+			letters = letters[:len(letters)-1]
+		}
+	}
+	var violation error
+	if len(letters) < 5 || len(letters) > 7 {
+		violation = fmt.Errorf("runs of one action have turned 6 nodes into %d", len(letters))
+	}
+	knownissue.ExpectFailure(t, "repeated-churn-drifts", violation)
 }
 
 func TestHostDeletesOnlyDrainedNodesAndSupersededCopies(t *testing.T) {

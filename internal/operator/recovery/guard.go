@@ -78,7 +78,7 @@ type quorumGuard struct {
 	deletedNodes  inventory.NameSet
 	// unreadable has the cause for each stopped node whose key may be on a disk that could not be read.
 	unreadable map[string]string
-	// hasIntactFiles is true for those of them whose disks are only full, or have data under another label.
+	// hasIntactFiles is true for those of them whose disks are only full or locked, or have data under another label.
 	hasIntactFiles map[string]bool
 	// recorded also has the replaced instances that Options.Destroyed names.
 	recorded spec.RecoveryRecord
@@ -221,11 +221,18 @@ func (g quorumGuard) checkBeforeStopping() error {
 	return g.checkRoster(inventory.ListNames(g.Nodes))
 }
 
+func (g quorumGuard) checkNoIntactDiskIsUnread() error {
+	if intact := slices.DeleteFunc(g.listUnreadable(), func(name string) bool { return !g.hasIntactFiles[name] }); len(intact) > 0 {
+		return fmt.Errorf("refused, because %w", g.describeUnreadable(intact))
+	}
+	return nil
+}
+
 // checkPlan applies checkRoster to each roster that the surviving disks know, and to listUnreadRosters. If
 // the other members are a quorum, they may also have evicted the survivors unnoticed, and admitted nodes that no disk knows.
 func (g quorumGuard) checkPlan(plan *Plan) error {
-	if intact := slices.DeleteFunc(g.listUnreadable(), func(name string) bool { return !g.hasIntactFiles[name] }); len(intact) > 0 {
-		return fmt.Errorf("refused, because %w", g.describeUnreadable(intact))
+	if err := g.checkNoIntactDiskIsUnread(); err != nil {
+		return err
 	}
 	for _, roster := range slices.Concat(plan.rosters, g.listUnreadRosters(plan)) {
 		g := g.addReplacedDisks(roster, plan.intactKeys)

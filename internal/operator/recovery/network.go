@@ -205,6 +205,9 @@ func (r *recoverer) planRecovery(ctx context.Context) error {
 	}
 	var advice string
 	if errors.Is(planErr, ErrNoSurvivors) {
+		if err := cmp.Or(r.checkNoSurveyWasInterrupted(), r.guard.checkNoIntactDiskIsUnread()); err != nil {
+			return wrapBeforeEpoch(err)
+		}
 		advice = ". If all disks are lost, run 'snownet restore' with a backup"
 	}
 	if errors.Is(planErr, ErrNoSurvivors) && len(r.report.Unreadable) == 0 && !r.options.Force {
@@ -382,7 +385,7 @@ func (r *recoverer) checkRunningNodes(ctx context.Context) error {
 
 // noteSurveyFailure records node if err says nothing about its disk, although its host has answered during this recovery.
 func (r *recoverer) noteSurveyFailure(node inventory.Node, err error) {
-	if node.Host != inventory.LocalHost && slices.Contains(r.answeredHosts, node.Host) && !agent.IsAnswer(err) && !errors.Is(err, errDiskFull) {
+	if node.Host != inventory.LocalHost && slices.Contains(r.answeredHosts, node.Host) && !agent.IsAnswer(err) && !isDiskIntact(err) {
 		r.interruptedNames = append(r.interruptedNames, node.Name)
 	}
 }
@@ -482,7 +485,7 @@ func (r *recoverer) surveyNodes(ctx context.Context) (err error) {
 			r.noteSurveyFailure(node.Node, err)
 			if r.report.Unreadable[node.Name] = err.Error(); !node.IsPresent() || !node.HostUnreachable {
 				hasOtherLabel := slices.Contains([]label.Reason{label.Unlabeled, label.OtherInstance, label.OtherOwner}, node.Disk.Reason)
-				r.guard.unreadable[node.Name], r.guard.hasIntactFiles[node.Name] = err.Error(), hasOtherLabel || errors.Is(err, errDiskFull)
+				r.guard.unreadable[node.Name], r.guard.hasIntactFiles[node.Name] = err.Error(), hasOtherLabel || isDiskIntact(err)
 			}
 		case node.IsPresent() && !slices.Contains(r.guard.destroyedNodes, node.Name):
 			r.nodes = append(r.nodes, surveyed)

@@ -161,6 +161,10 @@ func TestRefusalOfSeveralBranchesListsAStoredLaterEpoch(t *testing.T) {
 		require.NoError(t, refusal.addStoredBranches(t.Context(), []*storedObject{n.storeEpoch(9, 5, 1)}))
 		require.Len(t, refusal.Branches, expectedCount)
 	}
+	// A disk of the stored epoch ends below the stored block, and does not lead to it.
+	refusal := &BranchError{Branches: []Branch{{Head: ancestry.Head{Height: 5}}, {Head: ancestry.Head{Height: 4, Epoch: 9}}}}
+	require.NoError(t, refusal.addStoredBranches(t.Context(), []*storedObject{n.storeEpoch(9, 5, 1)}))
+	require.Len(t, refusal.Branches, 3)
 }
 
 func TestRefusalOfSeveralBranchesListsTheirStoredContinuations(t *testing.T) {

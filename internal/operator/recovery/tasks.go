@@ -61,12 +61,21 @@ func ListTasks() []host.AnyTask {
 	}
 }
 
-var errDiskFull = errors.New("the disk is full")
+// These errors of a survey leave the disk's files intact.
+var (
+	errDiskFull   = errors.New("the disk is full")
+	errDiskLocked = errors.New("another process has the data directory open, such as one of an interrupted recovery: run 'snownet recover' again once it has ended")
+)
+
+func isDiskIntact(surveyErr error) bool {
+	return errors.Is(surveyErr, errDiskFull) || errors.Is(surveyErr, errDiskLocked)
+}
 
 // surveyReply is the result of surveyTask. An agent passes on only the text of an error.
 type surveyReply struct {
 	Survey
 	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	IsLocked   bool `json:"is_locked,omitempty"`
 }
 
 func reportFullDisk(task host.Task[diskRequest, Survey]) host.Task[diskRequest, surveyReply] {
@@ -74,6 +83,8 @@ func reportFullDisk(task host.Task[diskRequest, Survey]) host.Task[diskRequest, 
 		survey, err := task.Run(ctx, local, request)
 		if storage.IsDiskFull(err) {
 			return surveyReply{IsDiskFull: true}, nil
+		} else if errors.Is(err, storage.ErrLocked) {
+			return surveyReply{IsLocked: true}, nil
 		}
 		return surveyReply{Survey: survey}, err
 	}}
@@ -204,6 +215,8 @@ func (h hostDisks) TakeSurvey(ctx context.Context, name string) (Survey, error) 
 	reply, err := surveyTask.Call(ctx, h.hosts[name], diskRequest{Name: parseNodeName(name)})
 	if reply.IsDiskFull {
 		return Survey{}, errDiskFull
+	} else if reply.IsLocked {
+		return Survey{}, errDiskLocked
 	}
 	return reply.Survey, err
 }

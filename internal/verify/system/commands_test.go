@@ -388,8 +388,16 @@ func (w *world) runNeedlessRecovery(random *rand.Rand) {
 	w.requireOperator()
 	w.changeEpisode(func(e *episodeState) { e.hasRecovery = true })
 	flags := drawElement(random, nil, []string{"--force"})
-	if flags != nil && w.hasRivalBranch.Load() { // A drained node may hold dropped blocks, and a recovery never chooses a branch.
-		flags = append(flags, "--keep", readLocked(w, func() string { return w.chain.getBlock(w.chain.getHeight()).id }))
+	// A drained node may hold dropped blocks. Only a refusal that lists its branch excuses the failure of the plain command.
+	if flags != nil && w.hasRivalBranch.Load() {
+		plain := w.startCommand(drawElement(random, w.operators...), w.formatRecovery(flags...)...)
+		if plain.wait() {
+			return
+		} else if len(branchPattern.FindAllString(plain.getErrorText(), -1)) > 1 {
+			flags = append(flags, "--keep", readLocked(w, func() string { return w.chain.getBlock(w.chain.getHeight()).id }))
+		} else if episode := w.getEpisode(); episode.actionCount == 1 && !episode.hasDiskFault {
+			w.fail("command", "%s has failed on a healthy network: %s", plain, plain.getErrorText())
+		}
 	}
 	w.operate(random, operation{arguments: w.formatRecovery(flags...), isRepeatable: true})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/store"
 )
 
 func TestDrainFinishesAPromotionThatACrashHasInterrupted(t *testing.T) {
@@ -168,12 +169,12 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 		remount()
 		w.sleep(time.Minute)
 		w.requireCommand(operator, "down")
-		store := filepath.Join(w.directory, "store0")
-		w.requireSuccess(os.Rename(store, store+".unmounted"))
+		storePath := filepath.Join(w.directory, "store0")
+		w.requireSuccess(os.Rename(storePath, storePath+".unmounted"))
 		if refused, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || strings.Contains(refused.getErrorText(), "--keep") {
 			w.fail("P1", "%s has offered a choice without the store's branches: %s", refused, refused.getErrorText())
 		}
-		w.requireSuccess(os.Rename(store+".unmounted", store))
+		w.requireSuccess(os.Rename(storePath+".unmounted", storePath))
 		wipeNodes(w.listNodeDirectories()...)
 		recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil)
 		stored := regexp.MustCompile(`(?m)([0-9a-f]{64}) +height (\d+), epoch [1-9]\d*, on file://\S+$`).FindStringSubmatch(recovery.getErrorText())
@@ -192,5 +193,26 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 			w.fail("command", "the refused recovery has given the abandoned branch to %v", plan.Forked)
 		}
 		w.cancel()
+	}))
+}
+
+func TestRecoveryTakesNoLockedDiskForLost(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runEmptyWorld(t, agentSeed, func(w *world) {
+		w.createNetwork()
+		operator := w.operators[0]
+		w.requireCommand(operator, "down")
+		w.sleep(time.Second)
+		for _, directory := range w.listNodeDirectories() {
+			opened, err := store.Open(directory.getDataPath(), store.Options{Files: vfs.OS{}, Archive: true})
+			if w.requireSuccess(err); err != nil {
+				return
+			}
+			defer func() { w.requireSuccess(opened.Close()) }()
+		}
+		refused := w.startCommand(operator, w.formatRecovery()...)
+		if refused.wait() || strings.Contains(refused.getErrorText(), "restore") || !strings.Contains(refused.getErrorText(), "may be intact") {
+			w.fail("REC2", "%s has taken the locked disks for lost: %s", refused, refused.getErrorText())
+		}
 	}))
 }
