@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reproduces open bugs of epochs. See journal/open-finds.md. failed-recovery needs --release-2, the path of that release's binary."""
+"""Reproduces bugs of epochs. See journal/open-finds.md. failed-recovery needs --release-2, the path of that release's binary."""
 
 import os
 import pathlib

@@ -1,4 +1,4 @@
-"""Shared parts of the scripts that reproduce open bugs. journal/open-finds.md lists their cases.
+"""Shared parts of the scripts that reproduce bugs. journal/open-finds.md lists their cases.
 
 A case asserts the correct behavior, so it reports a failed check and exits 1 while its bug exists.
 A traceback without a report means that the setup failed. `--trigger 0` runs the control, which passes.
