@@ -171,6 +171,15 @@ The same network ran `5030cb83`, with histories that were being pruned. The two 
 | 5,000/s, from 9 s after that backlog | 230/370/574. The replay's own start took 5 s, so the fifth second was not measured |
 
 So **30,000/s miss their goal on these machines,** whose capacity was about 20,000/s by two short probes. The overload kept more than that capacity, but only 86% of the 29,800/s that the first run carried.
-In both long runs the slowest validators were **evicted,** and rejoined by themselves once the load had ended: the roster fell to 1,959 and to 1,925. I did not trace that, and did not run release 4 on these machines.
+In both long runs the slowest validators were **evicted,** and rejoined by themselves, most of them as the load ended: the roster fell to 1,959 and to 1,925. I did not run release 4 on these machines.
+
+**The evictions followed the rule.** A validator that lacks an accepted block [stops its heartbeat](failure-detection.md#liveness), so 60 s behind count as 60 s of silence. The logs show 39 and 79 returns through `joining`.
+
+- They are the validators of slow machines: 12 machines in the first run and 24 in the second, mostly three or four on each. 94 of the 101 logged that their process had not run, against 250 of the other 1,899.
+- Twenty caught up just as their eviction took effect, which dates its block. Each had reported `lagging` at least 57 s before that block, and `serving`, which allows a lag of 1.5 s, for at most 15 of the last 60 s.
+- The other 98 had not been `serving` for 67 to 188 s when they returned. Their logs do not date the eviction, and none suggests the 3 s rule. A counter that stands still does not wrap, so the period of 410 s is not the cause.
+
+A suspect gets no relayed blocks, which might keep it behind. With 24 simulated validators at 5,000/s it did not: one whose core was up to six times slower caught up from a pause of 1 s, and one that was eight times slower lagged without a pause too.
+That was not measured at full size. The manual had not said that a running node can be silent, and now does. `TestValidatorThatLagsForTheEvictionTimeoutIsEvictedAndRejoinsUnderLoad` shows the behavior.
 
 The round used 511 core-hours.

@@ -92,6 +92,39 @@ func TestOnlyValidatorsThatAreSlowerThanTheirPeersAreAvoided(t *testing.T) {
 	}
 }
 
+// A validator that lacks an accepted block stops its heartbeat, so it counts as silent although its process runs.
+func TestValidatorThatLagsForTheEvictionTimeoutIsEvictedAndRejoinsUnderLoad(t *testing.T) {
+	t.Parallel()
+	const nodeCount, evictionTimeout = 12, 3 * time.Second
+	config := newReferenceConfig(1, nodeCount)
+	config.verifyMode, config.parameters.EvictionTimeoutMs = chain.VerifyAll, 3000
+	c, err := newCluster(config)
+	require.NoError(t, err)
+	c.startLoad(2000, time.Second)
+	proposer := c.findProposer()
+	slow := c.drawNodes(1, func(n *node) bool { return n != proposer })[0]
+	waitForRosterSize := func(expected int) {
+		c.runUntil(recoveryTimeout, func() error {
+			if size := proposer.status.RosterSize; size != expected {
+				return fmt.Errorf("the roster has %d members, expected %d", size, expected)
+			}
+			return nil
+		})
+		require.NoError(t, c.checker.violation)
+	}
+
+	slowedAt := c.now
+	slow.machine.slowdown = 64
+	waitForRosterSize(nodeCount - 1)
+	require.Greater(t, c.now-slowedAt, evictionTimeout)
+
+	c.endDegradations()
+	waitForRosterSize(nodeCount)
+	c.runFor(2 * evictionTimeout)
+	c.requireLiveCount(t, nodeCount)
+	require.NoError(t, c.checker.violation)
+}
+
 func TestP3NearCapacityWhenTheProposersCoreSlowsDown(t *testing.T) {
 	t.Parallel()
 	expectLateOnlyWithFault(t, chain.VerifyAll, func(c *Cluster, hasFault bool) (since time.Duration) {
