@@ -13,6 +13,6 @@ while all validators wrote a snapshot. That the backfill caused the delay is an 
 so that damage to each of three nodes in turn lost blocks 1 to 4.
 
 **Cost.** Restarts no longer lengthen such a node's history, so its look-ups of older blocks keep going through peers.
-If its oldest segment is deleted without a trace while it has 64 MiB of other backfilled blocks, it does not fetch that segment again.
+If its oldest blocks vanish without a quarantined file while it has 64 MiB of other backfilled blocks, it does not fetch them again. The tester showed that once, for one block of a truncated segment.
 
 **Test.** `TestRestartRepeatsABackfillOnlyToRepair`.
