@@ -75,6 +75,14 @@ func moveHosts(ctx context.Context, network *apply.Executor, addresses []string)
 		network.ReportProgress("%v", err)
 		return nil
 	}
+	if len(moves) > 0 { // Another directory may have registered the address of a host that these moves displace.
+		adoptErr := network.AdoptChanges(ctx)
+		if latest, err := network.ReadState(); adoptErr != nil || err != nil {
+			return errors.Join(adoptErr, err)
+		} else if !slices.Equal(latest.Hosts, current.Hosts) {
+			return moveHosts(ctx, network, addresses)
+		}
+	}
 	hasNewID := func(record inventory.HostRecord) bool {
 		return cmp.Or(answers[record.Address].ID, record.ID) != record.ID
 	}

@@ -22,6 +22,31 @@ import (
 	"rowena.example/snownet/internal/platform/knownissue"
 )
 
+func TestUpFollowsARegisteredHostWhoseAddressAnotherHasTaken(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	var agents []*testAgent
+	for range 4 {
+		agents = append(agents, startAgent(t, network, host.Options{}))
+	}
+	startOnAgents(t, network, 3, agents[:3]...)
+	other := attachNetwork(t, network)
+	for _, stopped := range agents[1:] {
+		stopped.stop()
+	}
+	agents[3].options, agents[2].options = agents[2].options, agents[1].options
+	agents[2].serve(t)
+	agents[3].serve(t)
+	addresses := []string{agents[0].address, agents[2].address, agents[3].address}
+	_, err := Up(t.Context(), network, UpOptions{HostAddresses: addresses})
+	require.NoError(t, err)
+
+	require.NoError(t, moveHosts(t.Context(), other, nil))
+	hosts, err := other.ListHosts()
+	require.NoError(t, err)
+	require.Equal(t, addresses, collections.Map(hosts, func(record inventory.HostRecord) string { return record.Address }))
+}
+
 func TestHostIsTakenBackAtANewAddress(t *testing.T) {
 	t.Parallel()
 	const newIP = "127.0.0.4"

@@ -73,11 +73,11 @@ type storedBlock struct {
 // storedTree holds a root and its descendants in the stores, by ID.
 type storedTree map[chain.Hash]*storedBlock
 
-// readStoredTree reads those of objects that may continue the chain of root.
+// readStoredTree reads those of objects that may continue the chain of root. It skips the unreadable ones, which listLaterEpochs reports.
 func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.Head) (storedTree, error) {
 	tree, maxHeight := storedTree{root.BlockID: {Head: root}}, root.Height
 	for _, object := range slices.SortedStableFunc(slices.Values(objects), func(a, b *storedObject) int { return cmp.Compare(a.Heights.First, b.Heights.First) }) {
-		if object.Heights.Last <= root.Height || object.Heights.First > maxHeight+1 || tree[object.BlockID] != nil {
+		if object.Heights.Last <= root.Height || object.Heights.First > maxHeight+1 || tree[object.BlockID] != nil || object.epoch == history.UnknownEpoch {
 			continue
 		}
 		blocks, err := object.readBlocks(ctx)
@@ -162,7 +162,11 @@ func chooseStoredTip(ctx context.Context, objects []*storedObject, root ancestry
 		return nil, refusal
 	}
 	later := tree.listLaterEpochs(objects, tip.Epoch)
-	if len(later) > 0 && (keepID.IsZero() || slices.ContainsFunc(later, func(branch Branch) bool { return branch.Head.BlockID == keepID })) {
+	if slices.ContainsFunc(later, func(branch Branch) bool {
+		// An unreadable object may continue tip, so a keepID below tip is no choice against it.
+		mayContinueTip := branch.Head.Epoch == history.UnknownEpoch && branch.Head.Height > tip.Height
+		return keepID.IsZero() || keepID == branch.Head.BlockID || mayContinueTip && keepID != tip.BlockID
+	}) {
 		return nil, &BranchError{ConflictStored, append(later, tip.buildBranch())}
 	}
 	return tip, nil

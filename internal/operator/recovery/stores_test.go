@@ -66,6 +66,26 @@ func TestUnreadableOldObjectDoesNotCostTheNewerBlocks(t *testing.T) {
 	require.EqualValues(t, 9, height)
 }
 
+func TestUnreadableNewestObjectDoesNotCostTheReadableOnes(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	readable, unreadable := newStoredObject(n.blocks[1:8]...), newStoredObject(n.blocks[8:]...)
+	unreadable.epoch, unreadable.read = history.UnknownEpoch, func(context.Context) ([]byte, error) { return nil, syscall.EIO }
+	for _, n.keepID = range []chain.Hash{{}, n.blocks[5].ID} {
+		_, err := n.copyFromObjects(readable, unreadable)
+		require.ErrorContains(t, err, readable.BlockID.String())
+	}
+	n.keepID = readable.BlockID
+	height, err := n.copyFromObjects(readable, unreadable)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, height)
+
+	n.keepID = chain.Hash{}
+	height, err = n.copyFromObjects(unreadable, newStoredObject(n.blocks[8:]...))
+	require.NoError(t, err, "another store has that object")
+	require.EqualValues(t, 9, height)
+}
+
 func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {
 	for _, firstHeight := range []uint64{0, 5, 23} {
 		n := newTestNetwork(t, 75)
