@@ -244,6 +244,8 @@ func mergeHostReports(environment process.Environment, entries []spec.NodeEntry,
 			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
+		case status.Owned && entry.State == inventory.Creating:
+			status.RecordMissing, status.Reason = true, "a running command is creating it"
 		default:
 			status.RecordMissing, status.Reason = true, describeMissingRecord(entry)
 		}
