@@ -94,6 +94,6 @@ A [copied directory](bugs/bug-copied-network-shares-store.md) is told by its fil
 | Refuse or undo the addition | The agent keeps its credential and its policy, so the revoked operator still controls it. |
 | Rotate at each revocation | That does cut the agent off, but voids every other operator's and viewer's file. |
 
-**What is done.** `credential rotate` makes the secrets of any unknown agent useless.
+**What is done.** `credential rotate` makes the secrets of any unknown agent useless. An agent of any release that has missed a rotation fetches nothing more, and obeys the earlier holders until it gets the new `credential.pem`.
 
 **Test.** `TestUpFailsUntilAHostHasStoredTheAddedHost` expects that the other directory lacks the host.
