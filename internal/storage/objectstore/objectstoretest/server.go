@@ -2,6 +2,7 @@
 package objectstoretest
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -24,10 +25,7 @@ func StartServer(t *testing.T) (endpoint string) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("minio is not on the PATH")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
-	require.NoError(t, listener.Close())
+	address, directory := reserveAddress(t), t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, BucketName), 0o700))
 	for name, value := range map[string]string{
 		"MINIO_ROOT_USER": "tester", "MINIO_ROOT_PASSWORD": "test-password", "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": t.TempDir(),
@@ -45,4 +43,18 @@ func StartServer(t *testing.T) (endpoint string) {
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 	return endpoint
+}
+
+// reserveAddress returns a loopback address on which another process can listen. An accepted connection stays open on its
+// port until the test ends, so the kernel does not assign that port to another socket meanwhile.
+func reserveAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(dialed.Close(), accepted.Close())) })
+	require.NoError(t, listener.Close())
+	return listener.Addr().String()
 }
