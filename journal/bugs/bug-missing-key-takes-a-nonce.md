@@ -9,3 +9,5 @@
 **Fix.** `Payout` drops such a key when it is constructed, so every store gets the same value. The TypeScript store wrote one, such as a `Buffer`, into its record, for which Python computed another checksum. It drops it too. Both `Payer`s check every other field before it takes a nonce, and the Go SDK assigns none.
 
 **Tests.** `test_missing_key_without_a_truth_value_is_paid`, and "a payout from untyped data leaves the nonce store readable".
+
+A later tester (a model) found that a lone surrogate in a TypeScript key made a shared store unreadable for Python. The store now holds the key as UTF-8 encodes it.

@@ -94,10 +94,10 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 // These match a currency's sign, with its letters, anywhere in a header, and three letters as its last word.
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
-// headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000.
-var headerMultiplierPattern = regexp.MustCompile(`(?i)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|in[ _][KM]|tsd|mio|mrd|000s?)($|[\W_])`)
+// headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000, and a final K, M or BN.
+var headerMultiplierPattern = regexp.MustCompile(`(?im)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tausend|tsd|mio|mrd|(x ?)?1?000s?)($|[\W_])|[ _(\[](K|M|BN)[)\] ]*$`)
 
-var headerCentsPattern = regexp.MustCompile(`(?i)(^|[\W_])(cents?|cts|pence|minor(units?)?)($|[\W_])`)
+var headerCentsPattern = regexp.MustCompile(`(?im)(^|[\W_])((cents?|pence|minor[ _]?units?)($|[\W_])|(cts?|minor)[)\] ]*$)`)
 
 // These match the boundary between two words of a header, as in amountCents and in AMOUNTINCENTS.
 var (

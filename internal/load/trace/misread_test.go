@@ -402,6 +402,9 @@ func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
 		"amountCents": "--scale", "amountUSDCents": "--scale", "Betrag in Cent": "--scale", "amountInThousands": "multiplier", "amount kEUR": "multiplier",
 		"amountcents": "--scale", "AMOUNTINCENTS": "--scale", "amount_minor": "--scale", "amountMinorUnits": "--scale", "amount_cts": "--scale",
 		"amountInK": "multiplier", "amountink": "multiplier", "amount_in_kes": "", "amountinr": "", "amount_in": "", "amountcentral": "",
+		"Amount (K)": "multiplier", "Amount (bn)": "multiplier", "amount_k": "multiplier", "Amount in 1000 EUR": "multiplier", "Amount (x1000)": "multiplier",
+		"Betrag in Tausend": "multiplier", "Betrag in ct": "--scale", "Amount in minor units (EUR)": "--scale",
+		"Amount in Kč": "", "Betrag in Münzen": "", "Amount in M-Pesa": "", "Minor Works Amount": "", "CTS Amount": "",
 		"recentAmount": "", "amountCentral": "", "netUSD": "", "paymentAmountEUR": "",
 	} {
 		_, _, err := importExport(t, "from,to,"+header+"\na,b,1000\n", ImportOptions{AmountColumn: header})

@@ -95,8 +95,8 @@ export class FileNonceStore implements NonceStore {
     const header = this.#header!;
     if (header.payerID !== payerID) throw new RangeError(`${this.#path} belongs to the network and account ${header.payerID}, not to ${payerID}`);
     if (this.#syncedCount === undefined) await this.#syncRecords();
-    // Python would format a key that is no string differently, and so compute another checksum.
-    const key = typeof payout.receiverKey === "string" ? payout.receiverKey : "";
+    // Python would compute another checksum for a key that is no string, and none for one with a lone surrogate.
+    const key = typeof payout.receiverKey === "string" ? Buffer.from(payout.receiverKey).toString() : "";
     const fields = { reference: `${payout.reference}`, receiver: payout.receiver, amount: `${payout.amount}`, receiver_key: key || undefined };
     // A record that does not read back with its checksum would make the store unusable.
     const stored = decodePayout(JSON.parse(JSON.stringify(fields)));

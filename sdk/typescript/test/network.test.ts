@@ -127,4 +127,5 @@ test("a payout from untyped data leaves the nonce store readable", async () => {
   assert.equal((await assignNonce({ reference: 2, receiver: 6, amount: "01" })).nonce, 1n);
   assert.equal((await assignNonce({ reference: 3n, receiver: 6, amount: 1n })).nonce, 2n);
   assert.equal((await assignNonce({ reference: 4n, receiver: 6, amount: 1n, receiverKey: Buffer.alloc(32) })).payout.receiverKey, undefined);
+  assert.equal((await assignNonce({ reference: 5n, receiver: 6, amount: 1n, receiverKey: "\ud800" })).payout.receiverKey, "\ufffd");
 });
