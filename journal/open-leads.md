@@ -47,3 +47,6 @@ Most are by reading, and none has a test.
 - By reading, the Go `Pool` has a fixed timeout of 3 s to connect, and an SDK's position that is over 65,536 blocks old may get 503 for good without an archive node. Seen once: `ledger export` of balances from stalled nodes gave no warning.
 - By reading, heartbeat counters wrap every 410 s, so staggered pauses could make a dead node look live in a large roster.
 - A node overwrites a `peers` file of another format version. It holds only cached addresses.
+- Seen by a tester: after another directory has moved a host, `logs NODE` and `fault kill NODE` dial its old address until a command such as `status` has run.
+- A suspect gets no relayed blocks. Whether that prolongs its lag at 2,000 validators is unmeasured; with 24 simulated ones it does not.
+- By reading, `renewOnHost` releases its lease without a position, so a `--resume` from another directory may miss that command's payment on a trailing node.
