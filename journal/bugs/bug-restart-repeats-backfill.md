@@ -14,5 +14,6 @@ so that damage to each of three nodes in turn lost blocks 1 to 4.
 
 **Cost.** Restarts no longer lengthen such a node's history, so its look-ups of older blocks keep going through peers.
 If its oldest blocks vanish without a quarantined file while it has 64 MiB of other backfilled blocks, it does not fetch them again. The tester showed that once, for one block of a truncated segment.
+It is open as `truncated-backfill-not-refetched`: a truncation looks like a torn write, so a fix must store the lowest height that the node has held.
 
-**Test.** `TestRestartRepeatsABackfillOnlyToRepair`.
+**Tests.** `TestRestartRepeatsABackfillOnlyToRepair`, and `TestTruncatedOldestBackfillIsFetchedAgain` as an expected failure.

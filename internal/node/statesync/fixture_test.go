@@ -102,7 +102,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 
 // testPeer is one node: its Network, its store, and a Replica that only tracks its head.
 type testPeer struct {
-	files vfs.FileSystem
+	files *vfs.Memory
 	p2p.Peer
 	network   *testNetwork
 	handlers  map[string]p2p.Handler
