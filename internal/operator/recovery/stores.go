@@ -137,8 +137,14 @@ func (t storedTree) listLaterEpochs(objects []*storedObject, minEpoch uint32) []
 	for _, object := range objects {
 		isRead[object.BlockID] = isRead[object.BlockID] || object.epoch != history.UnknownEpoch
 	}
+	var maxHeight uint64
+	for _, block := range t {
+		maxHeight = max(maxHeight, block.Height)
+	}
 	later := collections.Filter(objects, func(object *storedObject) bool {
-		return object.epoch > minEpoch && t[object.BlockID] == nil && (object.epoch != history.UnknownEpoch || !isRead[object.BlockID])
+		// Another copy's header gives the epoch. Its blocks may be damaged, so it does not stand for an object that could extend t.
+		hasKnownEpoch := isRead[object.BlockID] && object.Heights.Last <= maxHeight
+		return object.epoch > minEpoch && t[object.BlockID] == nil && (object.epoch != history.UnknownEpoch || !hasKnownEpoch)
 	})
 	slices.SortStableFunc(later, func(a, b *storedObject) int {
 		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.Heights.Last, a.Heights.Last))

@@ -86,6 +86,16 @@ func TestUnreadableNewestObjectDoesNotCostTheReadableOnes(t *testing.T) {
 	require.EqualValues(t, 9, height)
 }
 
+func TestDamagedCopyDoesNotHideAnUnreadableObject(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	damaged, unreadable := newStoredObject(n.blocks[1:]...), newStoredObject(n.blocks[1:]...)
+	damaged.read = func(context.Context) ([]byte, error) { return nil, nil }
+	unreadable.epoch, unreadable.read = history.UnknownEpoch, func(context.Context) ([]byte, error) { return nil, syscall.EIO }
+	_, err := n.copyFromObjects(damaged, unreadable)
+	require.ErrorContains(t, err, unreadable.BlockID.String())
+}
+
 func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {
 	for _, firstHeight := range []uint64{0, 5, 23} {
 		n := newTestNetwork(t, 75)
