@@ -42,11 +42,10 @@ Most are by reading, and none has a test.
 - The system test's `branchPattern` skips a branch that cannot be kept, without checking that the reference chain lacks it.
 - A `Pool` believes the faulty nodes behind a proxy that has led only to them for a minute. An import takes a header's unit that is in no list for major units, if `--amount-column` names it.
 - A crash of all nodes in the middle of an upgrade from release 4 can leave a stale record of a member. If it stays down until the others are upgraded, transfers with a receiver's key get 503 until its eviction.
-- By reading, a node that is not an archive, and has 64 MiB of other backfilled blocks, does not fetch its oldest segment again if that file is deleted.
 - `recover` states only the last kept height for stored blocks of the kept epoch that lie above a gap in the stores. It cannot keep them. With release 4 as its `--release`, a long copy from a store needs about 650 B of memory for each transfer.
 - By reading, the Go `Pool` has a fixed timeout of 3 s to connect, and an SDK's position that is over 65,536 blocks old may get 503 for good without an archive node. Seen once: `ledger export` of balances from stalled nodes gave no warning.
 - By reading, heartbeat counters wrap every 410 s, so staggered pauses could make a dead node look live in a large roster.
 - A node overwrites a `peers` file of another format version. It holds only cached addresses.
 - Seen by a tester: after another directory has moved a host, `logs NODE` and `fault kill NODE` dial its old address until a command such as `status` has run.
 - A suspect gets no relayed blocks. Whether that prolongs its lag at 2,000 validators is unmeasured; with 24 simulated ones it does not.
-- By reading, `renewOnHost` releases its lease without a position, so a `--resume` from another directory may miss that command's payment on a trailing node.
+- By reading, a stop during the load of a snapshot drops a node's waiting transfers, and a quarantined backfill lets each restart download 64 MiB again.

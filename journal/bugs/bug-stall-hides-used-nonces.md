@@ -8,8 +8,8 @@
 
 **Fix.** Such an outcome is a failed read, which is retried. That also covers the refunds of `check`. `--keep-nonces` and `--resume` read their accounts only from a node that reaches a quorum.
 
-A second tester (a model) then got the double payment from another directory. It read a node that trailed by a second and still reported `serving`. So a command now releases its lease with its position, the agents keep the latest for 15 s, and those two replays read at that height or above. That fails only if every agent of the leases restarts within that second.
+A second tester (a model) then got the double payment from another directory. It read a node that trailed by a second and still reported `serving`. So a command now releases its lease with its position, the agents keep the latest for 15 s, and those two replays read at that height or above. That fails only if every agent of the leases restarts within that second. A third noticed by reading that `transfer --nonce` released its lease without a position (`TestLeaseReadsAtTheAnswerOfATransferWithAFixedNonce`).
 
-**Cost.** Those two replays fail, with nothing sent, if a stall outlasts their first 15 s.
+**Cost.** Those two replays fail, with nothing sent, if no node is `serving` within their first 15 s. That includes a network whose nodes all lag, as at a delay of 1 s on every link, where release 4 went on. A lagging node may trail by more than the agents remember.
 
 **Tests.** `TestUsedNonceIsNotReportedUnusedByAStalledNode`, `TestLeaseReadsAtTheLastAnswerOfAnotherDirectory` and `TestRowsWithNoncesAreNotComparedWithAStalledNodesChain`. `TestGeneratorOnAnAgentIgnoresADroppedEpoch` reached its generator only through this bug. Its node now stalls after the look-ups, and its assertions are unchanged.

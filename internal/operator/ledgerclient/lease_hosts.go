@@ -156,7 +156,7 @@ func (l *Lease) acquireOnHosts(ctx context.Context, abandoned []*Lease) error {
 		stopRenewal()
 		renewal.Wait()
 		// After a failure, the lease expires.
-		_, _ = l.client.callLeaseHosts(ctx, addresses, leaseRequest{ReleasedIDs: []string{l.record.ID}, ReleasedPosition: l.client.GetPosition()})
+		_, _ = l.client.callLeaseHosts(ctx, addresses, l.buildReleaseRequest())
 	}
 	return err
 }
@@ -200,7 +200,11 @@ func (l *Lease) renewOnHost(ctx context.Context, address string) {
 	for isHeld := true; isHeld; isHeld = clock.Sleep(ctx, hostLeaseRenewalInterval) {
 		_, _ = l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{Lease: &l.record})
 	}
-	_, _ = l.client.callLeaseHosts(callCtx, []string{address}, leaseRequest{ReleasedIDs: []string{l.record.ID}})
+	_, _ = l.client.callLeaseHosts(callCtx, []string{address}, l.buildReleaseRequest())
+}
+
+func (l *Lease) buildReleaseRequest() leaseRequest {
+	return leaseRequest{ReleasedIDs: []string{l.record.ID}, ReleasedPosition: l.client.GetPosition()}
 }
 
 func (c *Client) callLeaseHosts(ctx context.Context, addresses []string, request leaseRequest) ([]*conflicts, error) {

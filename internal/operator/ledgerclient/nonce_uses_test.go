@@ -2,6 +2,8 @@ package ledgerclient
 
 import (
 	"context"
+	"encoding/json"
+	"net/http/httptrace"
 	"slices"
 	"testing"
 	"time"
@@ -57,4 +59,37 @@ func TestLeaseReadsAtTheLastAnswerOfAnotherDirectory(t *testing.T) {
 			require.Equal(t, test.isReadRaised, reader.MinHeight == 1000)
 		})
 	}
+}
+
+// connectedAgent reports a connection for each call, as a real agent's client does.
+type connectedAgent struct {
+	taskAgent
+	calls chan struct{}
+}
+
+func (a connectedAgent) RunTask(ctx context.Context, task host.AnyTask, request json.RawMessage) (json.RawMessage, error) {
+	httptrace.ContextClientTrace(ctx).GotConn(httptrace.GotConnInfo{})
+	defer func() { a.calls <- struct{}{} }()
+	return a.taskAgent.RunTask(ctx, task, request)
+}
+
+func TestLeaseReadsAtTheAnswerOfATransferWithAFixedNonce(t *testing.T) {
+	t.Parallel()
+	network, first := startNetwork(t)
+	agent := connectedAgent{taskAgent{local: host.NewLocal(host.Options{RootDirectory: t.TempDir()}), leaseTask: NewLeaseTask()}, make(chan struct{}, 1024)}
+	first.network = agentNetwork{network, agent}
+	lease := first.newLease("transfer", leaseRecord{IsSingle: true, HasFixedNonce: true}, accountset.NewPrefix(1))
+	require.NoError(t, lease.announceOnHosts(t.Context()))
+	<-agent.calls
+	first.AddPosition(client.Position{Height: 1000, BlockID: chain.Hash{1}.String()})
+	lease.releaseOnHosts()
+
+	second, err := New(agentNetwork{&testNetwork{Network: network.Network, directory: t.TempDir()}, agent.taskAgent})
+	require.NoError(t, err)
+	lease, err = second.Acquire(t.Context(), "replay", accountset.NewPrefix(3))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, lease.Release()) }()
+	reader, err := lease.OpenServingReader(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, reader.MinHeight)
 }
