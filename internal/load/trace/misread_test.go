@@ -405,6 +405,7 @@ func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
 		"Amount (K)": "multiplier", "Amount (bn)": "multiplier", "amount_k": "multiplier", "Amount in 1000 EUR": "multiplier", "Amount (x1000)": "multiplier",
 		"Betrag in Tausend": "multiplier", "Betrag in ct": "--scale", "Amount in minor units (EUR)": "--scale",
 		"Amount in Kč": "", "Betrag in Münzen": "", "Amount in M-Pesa": "", "Minor Works Amount": "", "CTS Amount": "",
+		"Betrag Konto 1000": "", "Amount (GL 1000)": "", "Amount (dollars and cents)": "", "Amount (USD no cents)": "",
 		"recentAmount": "", "amountCentral": "", "netUSD": "", "paymentAmountEUR": "",
 	} {
 		_, _, err := importExport(t, "from,to,"+header+"\na,b,1000\n", ImportOptions{AmountColumn: header})
