@@ -137,13 +137,13 @@ func (t storedTree) listLaterEpochs(objects []*storedObject, minEpoch uint32) []
 	for _, object := range objects {
 		isRead[object.BlockID] = isRead[object.BlockID] || object.epoch != history.UnknownEpoch
 	}
-	var maxHeight uint64
-	for _, block := range t {
-		maxHeight = max(maxHeight, block.Height)
+	var rootHeight uint64
+	if blocks := t.sortBlocks(); len(blocks) > 0 {
+		rootHeight = blocks[len(blocks)-1].Height
 	}
 	later := collections.Filter(objects, func(object *storedObject) bool {
 		// Another copy's header gives the epoch. Its blocks may be damaged, so it does not stand for an object that could extend t.
-		hasKnownEpoch := isRead[object.BlockID] && object.Heights.Last <= maxHeight
+		hasKnownEpoch := isRead[object.BlockID] && object.Heights.Last <= rootHeight
 		return object.epoch > minEpoch && t[object.BlockID] == nil && (object.epoch != history.UnknownEpoch || !hasKnownEpoch)
 	})
 	slices.SortStableFunc(later, func(a, b *storedObject) int {

@@ -94,6 +94,8 @@ func TestDamagedCopyDoesNotHideAnUnreadableObject(t *testing.T) {
 	unreadable.epoch, unreadable.read = history.UnknownEpoch, func(context.Context) ([]byte, error) { return nil, syscall.EIO }
 	_, err := n.copyFromObjects(damaged, unreadable)
 	require.ErrorContains(t, err, unreadable.BlockID.String())
+	_, err = n.copyFromObjects(damaged, unreadable, n.storeEpoch(12, 5, 1))
+	require.ErrorContains(t, err, unreadable.BlockID.String(), "beside a longer rival")
 }
 
 func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {
