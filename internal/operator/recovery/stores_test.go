@@ -94,7 +94,7 @@ func TestDamagedCopyDoesNotHideAnUnreadableObject(t *testing.T) {
 	unreadable.epoch, unreadable.read = history.UnknownEpoch, func(context.Context) ([]byte, error) { return nil, syscall.EIO }
 	_, err := n.copyFromObjects(damaged, unreadable)
 	require.ErrorContains(t, err, unreadable.BlockID.String())
-	_, err = n.copyFromObjects(damaged, unreadable, n.storeEpoch(12, 5, 1))
+	_, err = n.copyFromObjects(damaged, unreadable, n.storeEpoch(12, 5, 7))
 	require.ErrorContains(t, err, unreadable.BlockID.String(), "beside a longer rival")
 }
 
