@@ -232,3 +232,12 @@ A model that had written none of 5e312a58, b6d2a405 and c691961c compared the te
 | The scenario, its limits, the planted delay and the threshold | Unchanged |
 | Two successive runs give status 0 | They have the machine to themselves, as then. The test forbids every cause of another status in `Compare` but an inconclusive row of CPU time. It allows that row whatever its explanation, and does not check the status itself. A simultaneous pair must give status 0, which is new |
 | The slow release gives status 1 and a regression of p50 | The same assertion, on simultaneous runs. Latency has no control, so the verdict takes the same path. Both runs share their contention, which does not favor the verdict |
+
+## The needless recovery, and superseded copies
+
+A model that had written neither change judged them.
+
+| Change | Verdict |
+| --- | --- |
+| 2ee06ae8, 17d487fc: `runNeedlessRecovery` may pass `--keep` | Slightly less strict, and justified, by reading. Only a forced recovery after dropped blocks differs, where the old test failed on a correct refusal. The plain command still runs first, and on a healthy network must succeed or list two branches that can be kept. Two gaps remain in that case: nothing checks that one listed branch is the dropped one, and the first attempt is never interrupted |
+| 9b30cba5: `trackSupersededCopies` | Less strict, and tightened. Any loss of a node's record during a removal, even a failed one, excluded its other copies. Now the node must have drained before its record was deleted, which a model other than 9b30cba5's author added, and no third has checked. Seed 700224 passes 8 of 8 runs, and fails 4 of 4 without the exclusion. Seeds 1 to 48 of `add,remove-host,return-replaced-host` pass |

@@ -25,4 +25,5 @@ That fix let a damaged copy with an intact header hide such an object, so `recov
 store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.
 
 **Tests.** `TestAbandonedBranchIsNotKeptBesideAShorterStoredEpoch`, `TestEpochOfACloneHidesNoOtherStoredEpoch`, `TestRefusalOfSeveralBranchesListsTheirStoredContinuations`,
-`TestListingHasTheEpochOfEachObjectWithAnIntactHeader` and `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped`.
+`TestListingHasTheEpochOfEachObjectWithAnIntactHeader`, `TestListingMarksAnUnreadableObjectAndKeepsTheOthers`, `TestRecoveryChecksTheStoresBeforeItContactsPeers`,
+`TestRecoveryKeepsAStoredBlockOnTheOnlyDisk` and `TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped`.

@@ -9,4 +9,4 @@ another's `restart --history-store` wrote the old marker's ID to every node, and
 
 **Fix.** Both merge the settings first, as `recover` does.
 
-**Test.** `TestChangeOfStoresKeepsTheMarkerThatAnotherDirectoryHasWritten`. No test covers `discard`.
+**Tests.** `TestChangeOfStoresKeepsTheMarkerThatAnotherDirectoryHasWritten` and `TestDiscardChecksTheStoresThatAnotherDirectoryHasSet`.

@@ -155,3 +155,18 @@ func TestChangeOfStoresKeepsTheMarkerThatAnotherDirectoryHasWritten(t *testing.T
 	require.NoError(t, err)
 	require.Subset(t, extended.IDs, replaced.IDs)
 }
+
+func TestDiscardChecksTheStoresThatAnotherDirectoryHasSet(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t)
+	startOnAgents(t, network, 2, startAgent(t, network, host.Options{}))
+	outdated, storeURL := attachNetwork(t, network), "file://"+t.TempDir()
+	_, err := network.SetDefaultHistoryStores(t.Context(), history.StoreConfig{URLs: []string{storeURL}}, nil)
+	require.NoError(t, err)
+
+	pruned := getStatuses(t, network)[0]
+	pruned.AcceptedHeight, pruned.Detail.HistoryRanges = 20, inventory.Heights{{First: 10, Last: 20}}
+	err = checkNoDiskHolds(t.Context(), outdated, inventory.Inventory{Nodes: []inventory.NodeStatus{pruned}}, inventory.Heights{{First: 1, Last: 9}})
+	require.ErrorIs(t, err, inventory.ErrMayBeHeld)
+	require.ErrorContains(t, err, "no archive node has listed the history store "+storeURL)
+}

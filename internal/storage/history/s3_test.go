@@ -6,11 +6,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/chain"
@@ -45,6 +48,27 @@ func TestToolsAskASilentStoreOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, encoded)
 	require.LessOrEqual(t, requestCount.Load(), int64(1))
+}
+
+func TestListingMarksAnUnreadableObjectAndKeepsTheOthers(t *testing.T) {
+	directory := t.TempDir()
+	keys := writeObjectsOfEpochs(t, directory, 7, 8)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/bucket/"+keys[0] {
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else if !request.URL.Query().Has("list-type") {
+			http.StripPrefix("/bucket", http.FileServer(http.Dir(directory))).ServeHTTP(writer, request)
+		} else if info, err := os.Stat(filepath.Join(directory, keys[1])); assert.NoError(t, err) {
+			const entry = "<Contents><Key>%s</Key><Size>%d</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+			_, _ = fmt.Fprintf(writer, "<ListBucketResult>"+entry+entry+"</ListBucketResult>", keys[0], info.Size(), keys[1], info.Size())
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	listing, err := history.ListStoreObjects(t.Context(), "s3://bucket?region=us-east-1&anonymous=true&use_path_style=true&endpoint="+server.URL, "")
+	require.NoError(t, err)
+	require.Len(t, listing.Objects, 2)
+	require.Equal(t, map[string]uint32{keys[0]: history.UnknownEpoch, keys[1]: 8}, listing.Epochs)
 }
 
 func TestLookupTakesOneReadOfS3AndASilentStoreBlocksNothingElse(t *testing.T) {

@@ -441,19 +441,24 @@ func TestOnlyACopiedHistoryMarksItsStoreAsShared(t *testing.T) {
 	})
 }
 
-func TestListingHasTheEpochOfEachObjectWithAnIntactHeader(t *testing.T) {
-	directory := t.TempDir()
+// writeObjectsOfEpochs writes an object with one block for each of epochs to the store in directory.
+func writeObjectsOfEpochs(t *testing.T, directory string, epochs ...uint32) (keys []string) {
 	bucket, err := objectstore.New(vfs.OS{}, directory)
 	require.NoError(t, err)
-	var keys []string
-	for epoch := range uint32(3) {
-		block := chain.NewBlock(chain.Header{Format: chain.Format1, Rules: chain.Rules2, Height: 1, Epoch: 7 + epoch}, nil, nil)
+	for _, epoch := range epochs {
+		block := chain.NewBlock(chain.Header{Format: chain.Format1, Rules: chain.Rules2, Height: 1, Epoch: epoch}, nil, nil)
 		key, err := bucket.Write(t.Context(), history.FormatBlockObjectPrefix(interval.Range{First: 1, Last: 1}, block.ID), history.EncodeBlocks([]chain.ExecutedBlock{{Block: block}}))
 		require.NoError(t, err)
 		keys = append(keys, key)
 	}
+	return keys
+}
+
+func TestListingHasTheEpochOfEachObjectWithAnIntactHeader(t *testing.T) {
+	directory := t.TempDir()
+	keys := writeObjectsOfEpochs(t, directory, 7, 8, 9)
 	require.NoError(t, os.Truncate(filepath.Join(directory, keys[1]), 0))
-	otherData, err := bucket.Read(t.Context(), keys[0])
+	otherData, err := os.ReadFile(filepath.Join(directory, keys[0]))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, keys[2]), otherData, 0o600))
 	listing, err := history.ListStoreObjects(t.Context(), "file://"+directory, "")

@@ -479,10 +479,18 @@ func (w *world) trackSupersededCopies(host *computer) (recordDeletions func()) {
 	})
 	return func() {
 		for _, directory := range copies {
-			if !statefile.Exists(filepath.Join(host.directory, "nodes", directory.name, "record.json")) {
+			recordPath := filepath.Join(host.directory, "nodes", directory.name, "record.json")
+			if _, hasDrained := w.drainedRecords.Load(recordPath); hasDrained && !statefile.Exists(recordPath) {
 				w.supersededInstances.Store(directory.instance, true)
 			}
 		}
+	}
+}
+
+// noteRecordChange updates drainedRecords before the file at path changes.
+func (w *world) noteRecordChange(path string) {
+	if filepath.Base(path) == "record.json" && statefile.Exists(filepath.Join(filepath.Dir(path), "drained")) {
+		w.drainedRecords.Store(path, true)
 	}
 }
 

@@ -1,11 +1,13 @@
 package system
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rowena.example/snownet/internal/platform/vfs"
+	"rowena.example/snownet/internal/storage/history"
 	"rowena.example/snownet/internal/storage/store"
 )
 
@@ -146,6 +149,14 @@ func TestChurnFailsIfAnAbandonedActionLeavesItsNodeStopped(t *testing.T) {
 	}))
 }
 
+// storedEpochPattern matches the block ID and the height of a later epoch that only a store holds, and a refused recovery can keep.
+var storedEpochPattern = regexp.MustCompile(`(?m)([0-9a-f]{64}) +height (\d+), epoch [1-9]\d*, on file://\S+$`)
+
+func (w *world) requireWipe(directories ...nodeDirectory) {
+	defer w.noteWipe(directories...)()
+	w.requireCommand(w.operators[0], append([]string{"fault", "wipe"}, listNames(directories)...)...)
+}
+
 // A recovery drops a drained node's last blocks. Then every disk of the new epoch is lost, and only the store has its blocks.
 func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) {
 	t.Parallel()
@@ -155,15 +166,11 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 		operator, archive := w.operators[0], w.listArchives()[0]
 		others := filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other != archive })
 		leaver := others[0]
-		wipeNodes := func(directories ...nodeDirectory) {
-			defer w.noteWipe(directories...)()
-			w.requireCommand(operator, append([]string{"fault", "wipe"}, listNames(directories)...)...)
-		}
 		w.continueEpisode()
 		w.requireCommand(operator, "fault", "kill", archive.name)
 		w.sleep(2 * time.Second)
 		w.requireCommand(operator, "drain", leaver.name)
-		wipeNodes(others[1:]...)
+		w.requireWipe(others[1:]...)
 		remount := w.unmount(leaver.machine, leaver.getDataPath())
 		w.recoverWithoutUnreadDisks(operator, nil)
 		remount()
@@ -175,9 +182,9 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 			w.fail("P1", "%s has offered a choice without the store's branches: %s", refused, refused.getErrorText())
 		}
 		w.requireSuccess(os.Rename(storePath+".unmounted", storePath))
-		wipeNodes(w.listNodeDirectories()...)
+		w.requireWipe(w.listNodeDirectories()...)
 		recovery, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil)
-		stored := regexp.MustCompile(`(?m)([0-9a-f]{64}) +height (\d+), epoch [1-9]\d*, on file://\S+$`).FindStringSubmatch(recovery.getErrorText())
+		stored := storedEpochPattern.FindStringSubmatch(recovery.getErrorText())
 		if hasSucceeded || stored == nil {
 			w.fail("P1", "%s has not offered the stored branch: %s", recovery, recovery.getErrorText())
 			return
@@ -191,6 +198,64 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 			w.fail("P1", "the kept chain ends at height %d, expected %s", plan.SurvivingHeight, stored[2])
 		} else if len(plan.Forked) > 0 {
 			w.fail("command", "the refused recovery has given the abandoned branch to %v", plan.Forked)
+		}
+		w.cancel()
+	}))
+}
+
+// As above, but an active node has the dropped blocks. A search for validators would give them to the empty disks.
+func TestRecoveryChecksTheStoresBeforeItContactsPeers(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.archiveCount, l.storeCount, l.logSegmentBytes = 1, 1, 8<<10 }, func(w *world) {
+		w.resetEpisode(2)
+		defer w.exemptFromLatency()()
+		operator, archive := w.operators[0], w.listArchives()[0]
+		others := filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other != archive })
+		holder := others[0]
+		w.continueEpisode()
+		w.requireCommand(operator, "fault", "kill", archive.name)
+		w.sleep(2 * time.Second)
+		w.requireCommand(operator, "fault", "kill", holder.name)
+		w.requireWipe(others[1:]...)
+		remount := w.unmount(holder.machine, holder.getDataPath())
+		w.recoverWithoutUnreadDisks(operator, nil)
+		w.sleep(time.Minute)
+		w.requireCommand(operator, "down")
+		remount()
+		w.requireWipe(filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other.name != holder.name })...)
+		countStarts := func() int { return readLocked(w, func() int { return len(w.nodes) }) }
+		earlierCount := countStarts()
+		if refused, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || !storedEpochPattern.MatchString(refused.getErrorText()) {
+			w.fail("P1", "%s has not offered the stored branch: %s", refused, refused.getErrorText())
+		} else if count := countStarts() - earlierCount; count > 0 {
+			w.fail("command", "%s has started %d nodes beside the abandoned branch, expected 0", refused, count)
+		}
+		w.cancel()
+	}))
+}
+
+func TestRecoveryKeepsAStoredBlockOnTheOnlyDisk(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) {
+		l.siteCount, l.nodeCount, l.archiveCount, l.storeCount, l.logSegmentBytes = 1, 1, 1, 1, 8<<10
+	}, func(w *world) {
+		w.resetEpisode(2)
+		defer w.exemptFromLatency()()
+		w.sleep(time.Minute)
+		w.requireCommand(w.operators[0], "down")
+		w.requireWipe(w.listNodeDirectories()...)
+		listing, err := history.ListStoreObjects(w.ctx, "file://"+filepath.Join(w.directory, "store0"), "")
+		if err != nil || len(listing.Objects) == 0 {
+			w.fail("the test's own setup", "the store has no object: %v", err)
+			return
+		}
+		newest := slices.MaxFunc(listing.Objects, func(a, b history.BlockObject) int { return cmp.Compare(a.Heights.Last, b.Heights.Last) })
+		var plan struct {
+			SurvivingHeight uint64 `json:"surviving_height"`
+		}
+		w.requireCommand(w.operators[0], w.formatRecovery("--keep", newest.BlockID.String())...).decodeOutput(&plan)
+		if plan.SurvivingHeight != newest.Heights.Last {
+			w.fail("P1", "the kept chain ends at height %d, expected %d", plan.SurvivingHeight, newest.Heights.Last)
 		}
 		w.cancel()
 	}))

@@ -115,6 +115,8 @@ type world struct {
 	hasRivalBranch atomic.Bool
 	// copiedHistories has, by the name of each node whose history a copy has replaced, the first time of that.
 	copiedHistories sync.Map
+	// drainedRecords has the path of each record.json that a process has changed or deleted after its node had drained.
+	drainedRecords sync.Map
 	// supersededInstances has the instances whose nodes ran from another copy, which 'host remove' has deleted.
 	supersededInstances sync.Map
 	workers             sync.WaitGroup
@@ -176,7 +178,7 @@ func (w *world) addComputer(name string) *computer {
 	var err error
 	added.Machine, err = machine.New(machine.Options{
 		Name: name, Root: filepath.Join(w.directory, name), Network: w.links.network, IP: ip, Program: w.runProgram, Seed: uint64(index),
-		ReportPower: func(isOn bool) {
+		ReportChange: w.noteRecordChange, ReportPower: func(isOn bool) {
 			w.writeLine(name, "power on: %t", isOn)
 			if w.links.setPower(ip, isOn); !isOn {
 				added.poweredOffAt.Store(new(time.Now()))

@@ -90,6 +90,9 @@ func (f fileSystem) change(operation vfs.Operation, path string, apply func(*Mac
 				return errno
 			}
 		}
+		if m.reportChange != nil {
+			m.reportChange(path)
+		}
 		m.unsynced.writeBack(time.Now().Add(-writeBackDelay))
 		return apply(m)
 	})

@@ -36,6 +36,8 @@ type Machine struct {
 	program Program
 	// reportPower is called, with the mutex held, before a power loss closes the sockets and after a boot.
 	reportPower func(isOn bool)
+	// reportChange, unless nil, is called with the mutex held before a process changes the file at path.
+	reportChange func(path string)
 
 	// mutex guards the fields below, the state of each Process, and every change of a file. Nothing waits while holding it.
 	mutex     sync.Mutex
@@ -56,6 +58,8 @@ type Options struct {
 	Program    Program
 	// ReportPower must cut or restore the machine's links, and must not call the Machine.
 	ReportPower func(isOn bool)
+	// ReportChange, unless nil, precedes each change of a file by a process, and must not call the Machine.
+	ReportChange func(path string)
 	// Seed decides what each power loss undoes.
 	Seed uint64
 }
@@ -63,7 +67,7 @@ type Options struct {
 // New returns a Machine that is on, and creates its root directory.
 func New(options Options) (*Machine, error) {
 	m := &Machine{
-		Name: options.Name, Root: options.Root, host: options.Network.NewHost(options.IP), program: options.Program, reportPower: options.ReportPower,
+		Name: options.Name, Root: options.Root, host: options.Network.NewHost(options.IP), program: options.Program, reportPower: options.ReportPower, reportChange: options.ReportChange,
 		bootClock: clock.NewVirtualBootClock(), faults: map[*DiskFault]string{}, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		unsynced: unsyncedChanges{stashDirectory: filepath.Join(options.Root, "unlinked"), files: map[uint64]*unsyncedFile{}},
 	}
