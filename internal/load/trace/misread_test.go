@@ -403,6 +403,7 @@ func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
 		"amountcents": "--scale", "AMOUNTINCENTS": "--scale", "amount_minor": "--scale", "amountMinorUnits": "--scale", "amount_cts": "--scale",
 		"amountInK": "multiplier", "amountink": "multiplier", "amount_in_kes": "", "amountinr": "", "amount_in": "", "amountcentral": "",
 		"Amount (K)": "multiplier", "Amount (bn)": "multiplier", "amount_k": "multiplier", "Amount in 1000 EUR": "multiplier", "Amount (x1000)": "multiplier",
+		"Amount (1000 EUR)": "multiplier", "Amount (EUR 1000)": "multiplier", "Amount (1000s)": "multiplier",
 		"Betrag in Tausend": "multiplier", "Betrag in ct": "--scale", "Amount in minor units (EUR)": "--scale",
 		"Amount in Kč": "", "Betrag in Münzen": "", "Amount in M-Pesa": "", "Minor Works Amount": "", "CTS Amount": "",
 		"Betrag Konto 1000": "", "Amount (GL 1000)": "", "Amount (dollars and cents)": "", "Amount (USD no cents)": "",
