@@ -31,3 +31,12 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 9 | The last fixes of `recover`, drains and rollouts | Three: [a fork beside a drained spare](bugs/bug-recover-ignores-spare.md), [a stored epoch that `recover` dropped](bugs/bug-recover-returns-to-abandoned-branch.md), and a drained canary that blocked upgrades | Seven ways to start release 4 on a chain that it cannot read |
 | 9 | The index of keys, the `Pool` behind a proxy, large blocks and receiver keys | Three that are now known issues: a `Pool` forgets stopped nodes, and a peer's release can be outdated in either direction | 489,000 answers up to the limit on keys, beside release 4. 32,555 transfers for 76 readers of blocks |
 | 10 | The fixes of pass 9 | Two: the same fork after `host remove`, and the same stored epoch after `--keep`. Their fixes have had no tester | Recoveries beside a clone's store, and after a restore |
+| 11 | The core, with a record of clients' requests | A restart just after a pause dropped waiting transfers | 1.54 million submissions and 222,000 reads under about 1,200 faults, on 1 to 46 nodes. Over 500 validators did not start on four cores |
+| 11 | Clients, SDKs and replays | Six, of which the worst [paid rows twice during a stall](bugs/bug-stall-hides-used-nonces.md) | 9,927 payouts, 96,000 transfers of a `Pool` through proxies and restores, and 323 variants of input files |
+| 11 | The operator's tools, and the fixes of pass 10 | Six. Both fixes were incomplete: [the fork beside a spare](bugs/bug-recover-ignores-spare.md) and [dropped stored blocks](bugs/bug-recover-misses-short-stored-epoch.md) had further cases | 283 random actions of two operators, with 2.14 million transfers checked |
+| 11 | [The full network](full-network-runs.md#fourth-round) | [Late transfers after a heal](bugs/bug-late-beside-healed-backlog.md), which is open, and [a repeated backfill](bugs/bug-restart-repeats-backfill.md) | P1, P2, P4 and P5 on 2,000 validators and 56 million transfers |
+| 12 | The fixes of the clients | A second way to pay twice, and three small regressions | 854 rows under faults, and 23 resumes |
+| 12 | The fixes of `recover` | Three, of which two dropped stored blocks | Eight long copies from stores, and eight recoveries of two validators |
+| 12 | The fixes of the node | The first fix of the backfill stopped a repair | 71,000 refusals with a right height, and 162,000 used nonces under faults |
+| 13 | The second fixes of the clients | Four small ones, in headers, keys and a network that lags | 13 traces beside trailing nodes, none paid twice |
+| 13 | Stores, revocations, moved hosts and `churn` | Four, of which two dropped stored blocks. A rotation beside an unknown agent is open | Five long copies from S3, and 64 commands across restores and recoveries |
