@@ -244,10 +244,8 @@ func mergeHostReports(environment process.Environment, entries []spec.NodeEntry,
 			status.Health, status.HostUnreachable, status.Reason = inventory.HealthUnreachable, true, describeSilence(err)
 		case index >= 0:
 			mergeHostReport(&status, reports[entry.Host][index])
-		case status.Owned && entry.State == inventory.Creating:
-			status.RecordMissing, status.Reason = true, "a running command is creating it"
 		default:
-			status.RecordMissing, status.Reason = true, describeMissingRecord(entry)
+			status.RecordMissing, status.Reason = true, describeMissingRecord(entry, status.Owned)
 		}
 		return status
 	})
@@ -331,12 +329,15 @@ func (o *Observer) recordAddresses(ctx context.Context, entries []spec.NodeEntry
 }
 
 // describeMissingRecord returns the reason for a node with RecordMissing.
-func describeMissingRecord(entry spec.NodeEntry) string {
+func describeMissingRecord(entry spec.NodeEntry, isOwned bool) string {
 	remedy := "'snownet up' creates it again"
 	if entry.State == inventory.Draining {
 		remedy = "'snownet drain' finishes its drain"
 	} else if entry.State == inventory.Creating && entry.GenesisID == 0 {
 		remedy = "repeat its 'snownet add', or give it up with 'snownet drain'"
+	}
+	if isOwned && entry.State == inventory.Creating {
+		return "a running command is creating it; if that fails, " + remedy
 	}
 	return "the host has no files for this node: mount its disk, or else " + remedy
 }
