@@ -95,12 +95,12 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
 // headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000, and a final K, M or BN.
-var headerMultiplierPattern = regexp.MustCompile(`(?im)(^|[\W_])(([TKM]|1000 ?)(\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN|1000)|(thousand|million|billion)s?|tausend|tsd|mio|mrd|(in[ _]|x ?)1000|1000s|000s?)($|[\W_])|[ _(\[](K|M|BN)[)\] ]*$`)
+var headerMultiplierPattern = regexp.MustCompile(`(?im)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tausend|tsd|mio|mrd|x?1?000s?)($|[\W_])|[ _(\[](K|M|BN)[)\] ]*$`)
 
 var headerCentsPattern = regexp.MustCompile(`(?im)(^|[\W_])((cents?|pence|minor[ _]?units?)($|[\W_])|(cts?|minor)[)\] ]*$)`)
 
 // headerDecimalsPattern matches a phrase that describes the decimals of major units, as in "dollars and cents".
-var headerDecimalsPattern = regexp.MustCompile(`(?i)\b(and|no|incl\.?) (cents|pence)\b`)
+var headerDecimalsPattern = regexp.MustCompile(`(?i)\b(and|no) (cents|pence)\b`)
 
 // These match the boundary between two words of a header, as in amountCents and in AMOUNTINCENTS.
 var (
