@@ -20,6 +20,7 @@ A tester found two mistakes in that fix: the search for running validators moved
 Another found that one unreadable old object made `recover` give up its whole store, and that a refusal offered IDs although a store could not be listed. It now reports only that store.
 A third found the same loss for an unreadable object above the disks' head (`TestUnreadableNewestObjectDoesNotCostTheReadableOnes`).
 That fix let a damaged copy with an intact header hide such an object, so `recover` silently dropped 14,675 transfers. Another copy now stands for it only if its blocks were read, or lie below the disks' head (`TestDamagedCopyDoesNotHideAnUnreadableObject`).
+A fourth tester found that a damaged header counted as epoch 0, and so hid an unreadable later epoch (`TestDamagedHeaderDoesNotHideAnUnreadableLaterEpoch`). An object with a readable header and an unreadable body blocked the recovery beside an intact copy (`TestUnreadableBodyNeedsAnotherCopy`). Without such a copy it stays an error: treating it like an unreadable header would let a transient failure drop blocks under a `--keep` that chose among the disks.
 
 **Cost.** One ranged read for each object, 16 at a time. An object that no store can read may be of any epoch, so it needs `--keep`. Any later epoch of a clone that shares the
 store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.

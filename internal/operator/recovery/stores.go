@@ -43,9 +43,10 @@ var (
 // storedObject is an object of one store.
 type storedObject struct {
 	history.BlockObject
-	// epoch is that of the last block.
-	epoch uint32
-	url   string
+	// epoch is that of the last block, unless hasDamagedHeader.
+	epoch            uint32
+	hasDamagedHeader bool
+	url              string
 	// isShared is history.StoreListing.IsShared.
 	isShared bool
 	// read returns nil for a damaged object.
@@ -73,22 +74,33 @@ type storedBlock struct {
 // storedTree holds a root and its descendants in the stores, by ID.
 type storedTree map[chain.Hash]*storedBlock
 
-// readStoredTree reads those of objects that may continue the chain of root. It skips the unreadable ones, which listLaterEpochs reports.
+// readStoredTree reads those of objects that may continue the chain of root. It skips those with an unreadable header, which
+// listLaterEpochs reports. Any other failed read is an error, unless another object has those blocks.
 func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.Head) (storedTree, error) {
 	tree, maxHeight := storedTree{root.BlockID: {Head: root}}, root.Height
+	type readFailure struct {
+		object *storedObject
+		err    error
+	}
+	var failures []readFailure
 	for _, object := range slices.SortedStableFunc(slices.Values(objects), func(a, b *storedObject) int { return cmp.Compare(a.Heights.First, b.Heights.First) }) {
 		if object.Heights.Last <= root.Height || object.Heights.First > maxHeight+1 || tree[object.BlockID] != nil || object.epoch == history.UnknownEpoch {
 			continue
 		}
 		blocks, err := object.readBlocks(ctx)
 		if err != nil {
-			return nil, err
+			failures = append(failures, readFailure{object, err})
 		}
 		for _, block := range blocks {
 			if parent := tree[block.Parent]; parent != nil && parent.Height+1 == block.Height && tree[block.ID] == nil {
 				tree[block.ID] = &storedBlock{Head: ancestry.Head{Height: block.Height, BlockID: block.ID, Epoch: block.Epoch}, parent: parent, object: object}
 				parent.hasChild, maxHeight = true, max(maxHeight, block.Height)
 			}
+		}
+	}
+	for _, failure := range failures { // The failure may be transient, so it offers no choice against the object.
+		if tree[failure.object.BlockID] == nil {
+			return nil, fmt.Errorf("%w; repair its object %s, or move it out of the store to drop its blocks and all later ones", failure.err, failure.object.Key)
 		}
 	}
 	return tree, nil
@@ -135,7 +147,7 @@ func (b *storedBlock) buildBranch() Branch {
 func (t storedTree) listLaterEpochs(objects []*storedObject, minEpoch uint32) []Branch {
 	isRead := map[chain.Hash]bool{}
 	for _, object := range objects {
-		isRead[object.BlockID] = isRead[object.BlockID] || object.epoch != history.UnknownEpoch
+		isRead[object.BlockID] = isRead[object.BlockID] || object.epoch != history.UnknownEpoch && !object.hasDamagedHeader
 	}
 	var rootHeight uint64
 	if blocks := t.sortBlocks(); len(blocks) > 0 {
@@ -270,7 +282,7 @@ func listStore(ctx context.Context, hosts []host.Host, request storeRequest) ([]
 		var listed history.StoreListing
 		if listed, err = listStoreTask.Call(ctx, target, request); err == nil {
 			return collections.Map(listed.Objects, func(object history.BlockObject) *storedObject {
-				return &storedObject{object, listed.Epochs[object.Key], request.URL, listed.IsShared, func(ctx context.Context) ([]byte, error) {
+				return &storedObject{object, listed.Epochs[object.Key], listed.DamagedHeaders[object.Key], request.URL, listed.IsShared, func(ctx context.Context) ([]byte, error) {
 					return readStoreTask.Call(ctx, target, storeRequest{request.URL, request.ID, object.Key})
 				}}
 			}), nil

@@ -21,7 +21,7 @@ import (
 func newStoredObject(blocks ...chain.ExecutedBlock) *storedObject {
 	top, data := blocks[len(blocks)-1], history.EncodeBlocks(storetest.ReverseBlocks(blocks))
 	return &storedObject{
-		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, top.Epoch, "file:///store", false,
+		history.BlockObject{Heights: interval.Range{First: blocks[0].Height, Last: top.Height}, BlockID: top.ID}, top.Epoch, false, "file:///store", false,
 		func(context.Context) ([]byte, error) { return data, nil },
 	}
 }
@@ -96,6 +96,33 @@ func TestDamagedCopyDoesNotHideAnUnreadableObject(t *testing.T) {
 	require.ErrorContains(t, err, unreadable.BlockID.String())
 	_, err = n.copyFromObjects(damaged, unreadable, n.storeEpoch(12, 5, 7))
 	require.ErrorContains(t, err, unreadable.BlockID.String(), "beside a longer rival")
+}
+
+func TestDamagedHeaderDoesNotHideAnUnreadableLaterEpoch(t *testing.T) {
+	n := newTestNetwork(t, 7)
+	n.runNode(0, 7)
+	damaged, unreadable := n.storeEpoch(9, 5, 1), n.storeEpoch(9, 5, 1)
+	damaged.epoch, damaged.hasDamagedHeader, unreadable.epoch = 0, true, history.UnknownEpoch
+	_, err := n.copyFromObjects(damaged, unreadable)
+	require.ErrorContains(t, err, unreadable.BlockID.String())
+}
+
+func TestUnreadableBodyNeedsAnotherCopy(t *testing.T) {
+	n := newTestNetwork(t, 9)
+	n.runNode(0, 5)
+	newUnreadable := func() *storedObject {
+		object := newStoredObject(n.blocks[1:]...)
+		object.read = func(context.Context) ([]byte, error) { return nil, syscall.EIO }
+		return object
+	}
+	n.keepID = n.blocks[5].ID
+	_, err := n.copyFromObjects(newUnreadable())
+	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorContains(t, err, "repair its object")
+	n.keepID = chain.Hash{}
+	height, err := n.copyFromObjects(newUnreadable(), newStoredObject(n.blocks[1:]...))
+	require.NoError(t, err, "another store has that object")
+	require.EqualValues(t, 9, height)
 }
 
 func TestLongCopyFromAStoreKeepsTheLogShort(t *testing.T) {

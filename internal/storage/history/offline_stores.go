@@ -30,6 +30,8 @@ type StoreListing struct {
 	Objects []BlockObject `json:"objects"`
 	// Epochs has the epoch of each object's last block, by key. It omits epoch 0, and an object in which that header is damaged.
 	Epochs map[string]uint32 `json:"epochs,omitempty"`
+	// DamagedHeaders has the keys of the objects in which that header is damaged.
+	DamagedHeaders map[string]bool `json:"damaged_headers,omitempty"`
 	// IsShared says that a copy of a data directory has used the store.
 	IsShared bool `json:"is_shared,omitempty"`
 }
@@ -50,23 +52,24 @@ func ListStoreObjects(ctx context.Context, url, id string) (listing StoreListing
 		listing.IsShared = listing.IsShared || entry.Key == copyMarkerKey
 	}
 	if err == nil || id == "" && len(listing.Objects)+len(store.markerIDs) > 0 {
-		listing.Epochs, err = store.readEpochs(ctx, listing.Objects, sizes)
+		err = store.readEpochs(ctx, &listing, sizes)
 	}
 	return listing, err
 }
 
-// readEpochs returns StoreListing.Epochs. It reads only the header at the start of each of objects, whose sizes are indexed by key.
-func (s *objectStore) readEpochs(ctx context.Context, objects []BlockObject, sizes map[string]int64) (map[string]uint32, error) {
-	epochs := map[string]uint32{}
+// readEpochs sets listing.Epochs and listing.DamagedHeaders. It reads only the header at the start of each object. sizes is indexed by key.
+func (s *objectStore) readEpochs(ctx context.Context, listing *StoreListing, sizes map[string]int64) error {
+	listing.Epochs, listing.DamagedHeaders = map[string]uint32{}, map[string]bool{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxHeaderReads)
-	for _, object := range objects {
+	for _, object := range listing.Objects {
 		group.Go(func() error {
 			prefix, err := callStore(ctx, s, objectTimeout, func(ctx context.Context, bucket *objectstore.Bucket) ([]byte, error) {
 				return bucket.ReadRange(ctx, object.Key, 0, min(sizes[object.Key], int64(blockLengthSize+chain.MaxHeaderSize)))
 			})
 			var epoch uint32
+			var isDamaged bool
 			if err != nil && !objectstore.IsRepairable(err) {
 				// Only the failure of the whole store fails the listing, since its other objects may hold the newest blocks.
 				if s.isMarked && s.checkMarker(ctx) != nil || ctx.Err() != nil {
@@ -75,16 +78,20 @@ func (s *objectStore) readEpochs(ctx context.Context, objects []BlockObject, siz
 				epoch = UnknownEpoch
 			} else if header, id, err := decodePayloadHeader(prefix); err == nil && id == object.BlockID {
 				epoch = header.Epoch
+			} else {
+				isDamaged = true
 			}
-			if epoch > 0 {
-				mutex.Lock()
-				defer mutex.Unlock()
-				epochs[object.Key] = epoch
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isDamaged {
+				listing.DamagedHeaders[object.Key] = true
+			} else if epoch > 0 {
+				listing.Epochs[object.Key] = epoch
 			}
 			return nil
 		})
 	}
-	return epochs, group.Wait()
+	return group.Wait()
 }
 
 // ReadStoreObject returns the contents of an object that ListStoreObjects has listed, or nil if it is damaged.

@@ -465,6 +465,7 @@ func TestListingHasTheEpochOfEachObjectWithAnIntactHeader(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, listing.Objects, 3)
 	require.Equal(t, map[string]uint32{keys[0]: 7}, listing.Epochs)
+	require.Equal(t, map[string]bool{keys[1]: true, keys[2]: true}, listing.DamagedHeaders)
 }
 
 func TestNoSegmentIsDroppedForAStoreThatIsBeingRemoved(t *testing.T) {
