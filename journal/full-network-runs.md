@@ -183,3 +183,9 @@ A suspect gets no relayed blocks, which might keep it behind. With 24 simulated 
 That was not measured at full size. The manual had not said that a running node can be silent, and now does. `TestValidatorThatLagsForTheEvictionTimeoutIsEvictedAndRejoinsUnderLoad` shows the behavior.
 
 The round used 511 core-hours.
+
+## Fifth round
+
+**Question.** Build A is `57cfca99`. Build B adds [the last attempt](bugs/bug-late-beside-healed-backlog.md) against late transfers after a heal: an entry node always limits overdue transfers, to a quarter of its window.
+On 2,000 real validators at 5,000/s, does B keep P3, or come much closer, after the heal of a site whose client has a backlog, and what does it cost in an overload? The simulator shows only a part of the cause.
+B is to be used only if it is clearly better after the heal, costs under 10% of the overload's goodput, and passes the existing tests.
