@@ -189,3 +189,41 @@ The round used 511 core-hours.
 **Question.** Build A is `57cfca99`. Build B adds [the last attempt](bugs/bug-late-beside-healed-backlog.md) against late transfers after a heal: an entry node always limits overdue transfers, to a quarter of its window.
 On 2,000 real validators at 5,000/s, does B keep P3, or come much closer, after the heal of a site whose client has a backlog, and what does it cost in an overload? The simulator shows only a part of the cause.
 B is to be used only if it is clearly better after the heal, costs under 10% of the overload's goodput, and passes the existing tests.
+
+**B is not better after the heal, its overload's goodput was 36% lower, and it fails six existing tests, so it is not in use. No answer was lost or wrong. Both builds missed P3 after every heal and power loss, and one of two rollouts did.**
+
+These machines had no IFMA, so their figures are not comparable with the fourth round's. The network started from its genesis. The three archive nodes had four-core hosts, and lost no unsynced write.
+Agents, generators and the audit ran A. Each row is one phase at 5,000/s, in this order. Only conflict-free transfers are counted, by the time of their send. Each cut lasted 37 to 43 s, and left a backlog of 54,000 to 58,000.
+A heal took 5 to 9 s to reach all machines, and its row begins when it had.
+
+| Build | Phase | Latency | Over 2 s |
+| --- | --- | --- | --- |
+| A | No fault, the network's first load | 183/**1,278**/1,668 | 0 |
+| A | The 47 s after a heal | 199/**4,314**/**9,284** | **16,531** |
+| A | The 30 s after a heal | 834/**15,925**/**16,644** | **52,617** |
+| A to B | A rolling upgrade, 58 s | 260/965/1,519 | 0 |
+| B | The 57 s after a heal | 194/**4,705**/**8,271** | **19,085** |
+| B | The 31 s after a heal | 3,174/**25,281**/**29,149** | **104,364** |
+| B | No fault | 171/305/545 | 0 |
+| B | The 42 s after a heal | 1,659/**24,096**/**28,401** | **92,150** |
+| B | All validators' machines lose power for 21 s; from the second of the first answer | The slowest took **14,786** | **13,354** |
+| B | 60,000/s for 30 s | All were answered in 148 s: **12,200/s**, or 15,400/s in the first 89 s | |
+| B to A | A rollback, 366 s, from 54 s after that backlog | 188/**2,283**/**7,515** | **18,945** |
+| A | The 36 s after a heal | 380/**16,148**/**18,300** | **43,163** |
+| A | The same power loss | The slowest took **7,030** | **6,125** |
+| A | 60,000/s for 30 s | All were answered in 95 s: 18,900/s, or 19,700/s in the first 89 s | |
+
+Six following audits covered these runs. Each compared all 2,000 nodes, passed P1, P2, P4 and P5, and failed P3.
+
+**The heal.** Three runs of each build, with this spread, do not show that B is worse, but they rule out the simulator's tenfold gain.
+In B's second heal the proposer changed 15 times in 30 s, and the network answered 500 to 4,500/s for 14 s. Blocks still held up to 10,743 transfers, and even some of under 500 took about a second to decide.
+So a smaller window for overdue transfers does not prevent the repeated takeovers, which the simulator does not reproduce. They are the next thing to trace.
+
+**The overload** ran once for each build. B answered about 500/s for 23 s near its end, while 85,000 transfers were outstanding. That was not traced.
+
+**The rollback** waited four minutes for its first batch, seven validators on three slow machines that imported blocks barely as fast as the network accepted them. No transfer was late meanwhile.
+All but 42 of the late ones were sent within 7 s, as the next batch of 300 returned, and the network answered about 100/s for two of those seconds. The cause was not traced: later restarts had erased the blocks' times.
+It was not a backfill: the median node synced under 1 kB, and all 1.1 GB. The upgrade synced 0.2 GB.
+Neither rollout tests [the backfill's limit](bugs/bug-restart-repeats-backfill.md): every node held the whole chain in the first, and had begun to prune it in the second.
+
+The round used 308 core-hours.

@@ -3,6 +3,7 @@
 Found by a model that cut one site off for 35 to 45 s, with 2,000 validators on real machines at 5,000 transfers/s. It is open: `late-beside-healed-backlog`.
 
 **Symptom.** In two runs of two, transfers that were sent after the heal took up to 10.2 and 12.8 s, for about 10 s, also through the other sites. Nothing was lost.
+On machines without IFMA, three runs of three took up to 9.3, 16.6 and 18.3 s.
 If the site's client stayed connected to the other sites, and so had no backlog, the slowest took 933 ms.
 
 **Cause.** The client's 55,000 transfers saturate the validators. On the real machines, blocks grew to 2,000 to 6,000 transfers, and four proposers were demoted in 7 s.
@@ -21,7 +22,19 @@ These runs have 120 validators, four on a core, a cut of 3 s, and a backlog of 5
 | An entry node limits overdue transfers before it sees congestion | 1,351 to 5,119 | 10.1 to 12.7 | 11.3 to 13.4 |
 | The same, with a quarter of the window for them | 156 to 630 | 4.2 to 4.6 | 12.6 to 13.4 |
 
-None keeps the promise. The last one helps most, and is the place to continue: it changes two lines of `Forwarder.hasShare`. It is not in use, because it lowered the goodput of an overload by 4 to 7% in three runs of four,
+None keeps the promise. The last one helps most in the simulator, and changes two lines of `Forwarder.hasShare`. There it lowered the goodput of an overload by 4 to 7% in three runs of four,
 and did not help after a three-way partition of 600 validators (5.9 and 7.2 s, against 6.2 and 6.4 s).
+
+It is not in use, because it did not help [on 2,000 real validators](../full-network-runs.md#fifth-round), where both builds ran on the same machines:
+
+| Run | Without it | With it |
+| --- | --- | --- |
+| New transfers over 2 s after three heals | 16,531; 52,617; 43,163 | 19,085; 104,364; 92,150 |
+| The slowest of them in s | 9.3; 16.6; 18.3 | 8.3; 29.1; 28.4 |
+| Over 2 s after a power loss on all machines; the slowest in s | 6,125; 7.0 | 13,354; 14.8 |
+| Answers/s until a load of 60,000/s for 30 s had drained | 18,900 | 12,200 |
+
+It also leaves the expected failure below in place, and fails six tests of `internal/protocol/forward`, which assert today's window for overdue transfers.
+In its worst heal the proposer changed 15 times in 30 s. Continue with those takeovers, which the simulator does not reproduce.
 
 **Test.** `TestP3BesideTheBacklogOfAHealedSite`, as an expected failure.

@@ -3,7 +3,8 @@
 Found by a model that ran a rolling upgrade of 2,000 validators at 5,000 transfers/s, on a chain of 52 million.
 
 **Symptom.** Every restarted node backfilled 68 MB, 136 GB in all, although each held about 250 MB. In that rollout, 2,770 of 273,564 transfers took over 2 s, and up to 3,077 ms,
-while all validators wrote a snapshot. That the backfill caused the delay is an inference: three rollouts without it took at most 1,331 ms.
+while all validators wrote a snapshot. That the backfill caused the delay is an inference: four rollouts without it took at most 1,519 ms,
+but [a fifth](../full-network-runs.md#fifth-round), on other machines, took up to 7,515 ms.
 
 **Cause.** The limit of a node that is not an archive counted only the downloads of its process.
 
