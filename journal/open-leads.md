@@ -49,3 +49,4 @@ Most are by reading, and none has a test.
 - Seen by a tester: after another directory has moved a host, `logs NODE` and `fault kill NODE` dial its old address until a command such as `status` has run.
 - A suspect gets no relayed blocks. Whether that prolongs its lag at 2,000 validators is unmeasured; with 24 simulated ones it does not.
 - By reading, a stop during the load of a snapshot drops a node's waiting transfers, and a quarantined backfill lets each restart download 64 MiB again.
+- A refused `recover` lists only the highest unreadable object, which can understate what `--keep` drops. A rollback of 2,000 validators just after an overload took 366 s and delayed transfers by up to 7.5 s; it is not traced.
