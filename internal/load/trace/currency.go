@@ -95,7 +95,7 @@ func addCurrencyColumns(table *tabular.Reader, amountColumn int) []int {
 var headerSymbolPattern, headerCodePattern = regexp.MustCompile(`(\b[A-Z]{1,3})?\p{Sc}`), regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[)\]]?$`)
 
 // headerMultiplierPattern matches such forms as T€, $M, kEUR, Mio. and '000, and a final K, M or BN.
-var headerMultiplierPattern = regexp.MustCompile(`(?im)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tausend|tsd|mio|mrd|x?1?000s?)($|[\W_])|[ _(\[](K|M|BN)[)\] ]*$`)
+var headerMultiplierPattern = regexp.MustCompile(`(?im)(^|[\W_])([TKM](\p{Sc}|EUR|USD|CHF|GBP)|(\p{Sc}|EUR|USD|CHF|GBP) ?(K|M[MN]?|BN)|(thousand|million|billion)s?|tausend|tsd|mio|mrd|000s?)($|[\W_])|(^|\D)1000($|\D)|[ _(\[](K|M|BN)[)\] ]*$`)
 
 var headerCentsPattern = regexp.MustCompile(`(?im)(^|[\W_])((cents?|pence|minor[ _]?units?)($|[\W_])|(cts?|minor)[)\] ]*$)`)
 

@@ -406,7 +406,7 @@ func TestUnitInACamelCaseHeaderIsRefused(t *testing.T) {
 		"Amount (1000 EUR)": "multiplier", "Amount (EUR 1000)": "multiplier", "Amount (1000s)": "multiplier",
 		"Betrag in Tausend": "multiplier", "Betrag in ct": "--scale", "Amount in minor units (EUR)": "--scale",
 		"Amount in Kč": "", "Betrag in Münzen": "", "Amount in M-Pesa": "", "Minor Works Amount": "", "CTS Amount": "",
-		"Amount (1000 SEK)": "multiplier", "amount_usd_1000": "multiplier", "Amount (dollars and cents)": "", "Amount (USD no cents)": "",
+		"Amount (1000 SEK)": "multiplier", "amount_usd_1000": "multiplier", "Amount (1000EUR)": "multiplier", "amount_usd1000": "multiplier", "Amount (dollars and cents)": "", "Amount (USD no cents)": "",
 		"recentAmount": "", "amountCentral": "", "netUSD": "", "paymentAmountEUR": "",
 	} {
 		_, _, err := importExport(t, "from,to,"+header+"\na,b,1000\n", ImportOptions{AmountColumn: header})
