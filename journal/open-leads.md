@@ -50,3 +50,4 @@ Most are by reading, and none has a test.
 - A suspect gets no relayed blocks. Whether that prolongs its lag at 2,000 validators is unmeasured; with 24 simulated ones it does not.
 - By reading, a stop during the load of a snapshot drops a node's waiting transfers, and a quarantined backfill lets each restart download 64 MiB again.
 - A refused `recover` lists only the highest unreadable object, which can understate what `--keep` drops. A rollback of 2,000 validators just after an overload took 366 s and delayed transfers by up to 7.5 s; it is not traced.
+- By reading, a store that hangs after its listing can cost `recover` 60 s for each object before the other store is used. A later epoch whose headers are damaged in every copy goes unlisted.

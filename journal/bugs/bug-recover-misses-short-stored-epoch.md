@@ -21,6 +21,8 @@ Another found that one unreadable old object made `recover` give up its whole st
 A third found the same loss for an unreadable object above the disks' head (`TestUnreadableNewestObjectDoesNotCostTheReadableOnes`).
 That fix let a damaged copy with an intact header hide such an object, so `recover` silently dropped 14,675 transfers. Another copy now stands for it only if its blocks were read, or lie below the disks' head (`TestDamagedCopyDoesNotHideAnUnreadableObject`).
 A fourth tester found that a damaged header counted as epoch 0, and so hid an unreadable later epoch (`TestDamagedHeaderDoesNotHideAnUnreadableLaterEpoch`). An object with a readable header and an unreadable body blocked the recovery beside an intact copy (`TestUnreadableBodyNeedsAnotherCopy`). Without such a copy it stays an error: treating it like an unreadable header would let a transient failure drop blocks under a `--keep` that chose among the disks.
+A fifth found that an interrupt got the advice to move the object away, which is fixed. Its other find is open, as `failed-store-spreads-abandoned-branch`: the check before a start of nodes ignores a store that fails.
+An error there would also block the restart of an intact quorum beside a dead store, so it needs a finer rule, which is not built.
 
 **Cost.** One ranged read for each object, 16 at a time. An object that no store can read may be of any epoch, so it needs `--keep`. Any later epoch of a clone that shares the
 store needs `--keep` after the loss of a quorum. A refusal may read the whole store to tell whether a branch can be kept.

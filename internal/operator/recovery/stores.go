@@ -88,7 +88,9 @@ func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.
 			continue
 		}
 		blocks, err := object.readBlocks(ctx)
-		if err != nil {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		} else if err != nil {
 			failures = append(failures, readFailure{object, err})
 		}
 		for _, block := range blocks {
@@ -100,7 +102,7 @@ func readStoredTree(ctx context.Context, objects []*storedObject, root ancestry.
 	}
 	for _, failure := range failures { // The failure may be transient, so it offers no choice against the object.
 		if tree[failure.object.BlockID] == nil {
-			return nil, fmt.Errorf("%w; repair its object %s, or move it out of the store to drop its blocks and all later ones", failure.err, failure.object.Key)
+			return nil, fmt.Errorf("%w; retry, repair its object %s, or move it out of the store to drop its blocks and all later ones", failure.err, failure.object.Key)
 		}
 	}
 	return tree, nil

@@ -119,6 +119,10 @@ func TestUnreadableBodyNeedsAnotherCopy(t *testing.T) {
 	_, err := n.copyFromObjects(newUnreadable())
 	require.ErrorIs(t, err, syscall.EIO)
 	require.ErrorContains(t, err, "repair its object")
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = readStoredTree(canceled, []*storedObject{newUnreadable()}, n.surveyNodes()[0].Head)
+	require.Equal(t, context.Canceled, err, "an interrupt says nothing about the object")
 	n.keepID = chain.Hash{}
 	height, err := n.copyFromObjects(newUnreadable(), newStoredObject(n.blocks[1:]...))
 	require.NoError(t, err, "another store has that object")

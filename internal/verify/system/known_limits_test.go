@@ -3,6 +3,7 @@ package system
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -79,4 +80,17 @@ func TestTimedFaultEndsSoonAfterASignalAlthoughTheEventLogIsLocked(t *testing.T)
 		started.wait()
 	}))
 	knownissue.ExpectFailure(t, "held-lock-delays-exit", violation)
+}
+
+func TestRecoveryStartsNoNodeWhileAStoreCannotBeListed(t *testing.T) {
+	errorText, startCount := recoverBesideAbandonedBranch(t, func(w *world) {
+		storePath := filepath.Join(w.directory, "store0")
+		w.requireSuccess(os.Rename(storePath, storePath+".volume"))
+	})
+	require.Contains(t, errorText, "cannot be listed")
+	var violation error
+	if startCount > 0 {
+		violation = fmt.Errorf("the recovery has started %d nodes beside the abandoned branch, expected 0", startCount)
+	}
+	knownissue.ExpectFailure(t, "failed-store-spreads-abandoned-branch", violation)
 }

@@ -205,6 +205,13 @@ func TestRecoveryDoesNotReturnToABranchThatAStoredEpochHasDropped(t *testing.T) 
 
 // As above, but an active node has the dropped blocks. A search for validators would give them to the empty disks.
 func TestRecoveryChecksTheStoresBeforeItContactsPeers(t *testing.T) {
+	errorText, startCount := recoverBesideAbandonedBranch(t, func(*world) {})
+	require.Regexp(t, storedEpochPattern, errorText)
+	require.Zero(t, startCount)
+}
+
+// recoverBesideAbandonedBranch runs a recovery that must fail, just after startFault. It returns the error and the number of nodes that it started.
+func recoverBesideAbandonedBranch(t *testing.T, startFault func(*world)) (errorText string, startCount int) {
 	t.Parallel()
 	require.Nil(t, runWorldWithLayout(t, agentSeed, func(l *layout) { l.archiveCount, l.storeCount, l.logSegmentBytes = 1, 1, 8<<10 }, func(w *world) {
 		w.resetEpisode(2)
@@ -225,13 +232,14 @@ func TestRecoveryChecksTheStoresBeforeItContactsPeers(t *testing.T) {
 		w.requireWipe(filterSlice(w.listNodeDirectories(), func(other nodeDirectory) bool { return other.name != holder.name })...)
 		countStarts := func() int { return readLocked(w, func() int { return len(w.nodes) }) }
 		earlierCount := countStarts()
-		if refused, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil); hasSucceeded || !storedEpochPattern.MatchString(refused.getErrorText()) {
-			w.fail("P1", "%s has not offered the stored branch: %s", refused, refused.getErrorText())
-		} else if count := countStarts() - earlierCount; count > 0 {
-			w.fail("command", "%s has started %d nodes beside the abandoned branch, expected 0", refused, count)
+		startFault(w)
+		refused, hasSucceeded := w.recoverWithoutUnreadDisks(operator, nil)
+		if errorText, startCount = refused.getErrorText(), countStarts()-earlierCount; hasSucceeded {
+			w.fail("P1", "%s has not offered the stored branch", refused)
 		}
 		w.cancel()
 	}))
+	return errorText, startCount
 }
 
 func TestRecoveryKeepsAStoredBlockOnTheOnlyDisk(t *testing.T) {
