@@ -352,3 +352,29 @@ So with one proposer the faulty release, old disks, link faults and the archive 
 | The receiver's key | After a restore gave an index to another owner: the old signed transfer, a swapped and a missing key, the CLI, a trace, its resume, a `Payer`, the new owner taking the old key, and racing openings | Nobody was paid wrongly. `find_accounts` also returned the new owner, and a `Payer` could not repeat a dropped payout. Both were then changed, and not tried again |
 | Logged blocks | A drained node's history deleted, every other copy destroyed, and the first `up` killed | `up` restored heights 1 to 113 from its log, and all 8,000 answers matched |
 | The name claim | A clone with an empty and with a copied directory | It exited within 0.2 s, and the peer that I polled never had its address. Beside a paused original it had the address after 2.4 s, until the resume. Beside a restarting one it won the name |
+
+## Faults at four fifths of the capacity, on `aee7ddd3`
+
+A model ran this on a shared AMD EPYC (family 26) virtual machine: 10 validators with default settings on 4 cores, in three sites 30, 50 and 70 ms apart, and clients on 8 cores. Probes of 30 s with 3% double-spends
+kept a p99 of 1 s at 70,000/s and missed it at 78,000/s. The capacity varied: 90,000/s passed for 15 s, and 72,000/s failed after 22 s. Four fresh networks each ran `replay` at **56,000/s** for 56 s, beside Python HTTP clients with
+retries, conflicts, forgeries and reads. Checkers without product code compared the record with a ledger model, and with every final node's block stream and balances. They reported all five wrong records planted in each run.
+
+- **P1, P2, API1, API8, API13 held:** 12,544,000 rows (212,661 resent) had the chain's outcome and height, none stayed pending, and each of 376,320 conflict groups had one winner. All nodes had the same 1,647 blocks. No power loss was tested.
+- **P4 held:** 919 answers of cut-off nodes showed no block from after the cut. All nodes served within 2.9 s of a heal.
+- **P5, API2, API4, API11, API14's `Retry-After` and API15's supply held** on 42,661 HTTP sends and 47,316 reads, of which 39,704 got 200. None of 2,294 reads within 10 s of a start or resume was stale. None of 220 forgeries entered a block.
+- **P3 held in each fault that left 80% up:** 0 of 9,759,793 conflict-free transfers took over 2 s, by `replay`'s clock. Each fault ran once. Kills, pauses, partitions and the wipe lasted 5 s, and the figures include the recovery.
+
+| Fault | Slowest, ms | Over 2 s |
+| --- | --- | --- |
+| Proposer killed; with a second node | 1,039; 914 | 0; 0 |
+| Proposer paused; with a second node | 912; 1,383 | 0; 0 |
+| Proposer partitioned; with a second node | 1,288; 1,594 | 0; 0 |
+| Proposer wiped | 1,312 | 0 |
+| Rolling upgrade to a copy of the same build | 656 | 0 |
+| Two nodes added; proposer drained | 848; 408 | 0; 0 |
+
+**P3 failed after the quorum was lost** (`late-on-saturated-cores`). After a 5 s partition into halves healed, 146,883 transfers took over 2 s, up to 9.3 s; these include the stall's backlog. All nodes were then killed for 5 s.
+The backlog did not drain before the load ended: 1,901,893 were late in all, up to 33.9 s, among them transfers scheduled with all nodes serving.
+
+Three runs at 48,000/s, with faults that left 80% up, had no late transfer (9,360,000 rows, slowest 1,239 ms). At 72,000/s, which is about the capacity, the slowest took 8.7 s after the proposer's partition, 27 s in an upgrade,
+37 s with `add` and `drain` (that record was not checked), and 9.0 s without a fault. The six checked runs at those two rates had no wrong answer either.

@@ -42,3 +42,4 @@ Every tester was a model that had written none of the code. Each had 30 to 55 mi
 | 13 | Stores, revocations, moved hosts and `churn` | Four, of which two dropped stored blocks. A rotation beside an unknown agent is open | Five long copies from S3, and 64 commands across restores and recoveries |
 | 14 | The last fixes of `recover`, `status` and the import | Three: a damaged header hid an unreadable epoch, an unreadable body blocked a recovery, and `Amount (1000 SEK)` was misread | 22 pairs of faults on one stored object, and a recovery of 51,840 transfers with faults on every object |
 | 15 | The fixes of pass 14 | Three: [a failed store](bugs/bug-recover-misses-short-stored-epoch.md), which is open, wrong advice after an interrupt, and `Amount (1000EUR)` | Seven networks with every object unreadable in one store |
+| 16 | [A record of clients' requests at four fifths of the capacity](promise-check.md#faults-at-four-fifths-of-the-capacity-on-aee7ddd3) | None new. Transfers were late after a loss of the quorum, which is known | 12.5 million transfers at 56,000/s, and P3 in ten faults that left 80% up |
