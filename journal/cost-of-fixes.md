@@ -76,3 +76,41 @@ So the latency is the same, for a third less CPU time.
 | Their CPU seconds | 48, 52, 51, 50 | 50, 51, 52, 49 |
 
 No cost shows with cores to spare. On five shared cores, six runs each at 25,000/s had a median p99 of 333 ms before the fix of long overloads and 448 ms after it, with much noise. This run does not settle that.
+
+## All fixes since release 4
+
+The fixes cost no capacity that three runs can show: the median of the highest rate is 100,000/s before and after. At 5,000/s a validator takes 30% less CPU time.
+Near the limit the new default is slower: at 100,000/s its p99 was 413, 468 and 3,899 ms, against 261 to 316 ms.
+
+Each pair alternated three times on its own virtual machine with 32 AMD EPYC cores (Zen 3, without IFMA), by [the earlier method](version-comparison.md):
+`scripts/measure-capacity.sh BINARY 24 0-7 12-31 6 RATES`. The settings are each build's defaults, unless the table gives a flag of `up`. The changes after `aee7ddd3` concern
+only recovery, `trace import` and a diagnostic. P1 and P2 passed in all 24 audits. P3 failed in 20, each of which includes the rate that overloaded the network.
+
+| Pair | Build | Highest rate with a p99 of 1 s, thousands/s | p99 at 5,000/s, ms | p99 at that highest rate | CPU at 5,000/s, µs a transfer and validator | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `fda7aa73` (release 4, `budgeted`) | 100, 100, 100 | 162, 142, 163 | 261, 315, 316 | 22.0, 22.6, 19.9 | 256, 256, 288 |
+| 1 | `aee7ddd3` (`shared`) | 80, 100, 100 | 157, 159, 138 | 964, 413, 468 | 14.7, 15.5, 15.3 | 249, 307, 258 |
+| 2 | `fda7aa73` | 80, 120, 120 | 164, 164, 159 | 354, 488, 358 | 25.4, 23.2, 20.6 | 246, 245, 245 |
+| 2 | `48f821ed` with `--verify budgeted` | 80, 100, 100 | 145, 144, 142 | 360, 609, 443 | 26.1, 23.2, 19.8 | 247, 269, 261 |
+| 3 | `44165e9` (the first version) | 5\*, 15, 10\* | 338, 312, 327 | 338, 578, 825 | 55.0, 43.7, 52.1 | 126, 196, 143 |
+| 3 | `b7bc9cdb` | 60\*, 80, 80\* | 158, 140, 182 | 512, 298, 361 | 15.8, 13.8, 24.6 | 250, 254, 256 |
+| 4 | `44165e9` | 12.5, 15, 5\* | 315, 305, 450 | 478, 771, 450 | 50.2, 47.2, 54.0 | 179, 192, 148 |
+| 4 | `01399894` | 80, 40\*, 100\* | 141, 141, 162 | 418, 467, 567 | 15.1, 14.6, 15.6 | 252, 248, 278 |
+
+\* The host was busy: the virtual cores waited 5 to 124 s in all for its cores, against under 3 s in the other runs. Pair 4 repeats pair 3 for that reason.
+
+The rates were 5, 10, 20, 40, 60, 80, 100 and 120 thousand a second, with 50 added in pair 1, and 12.5 and 15 in pairs 3 and 4. So 120 is a lower bound, and a step near the limit is a fifth.
+In pair 2 the median is one step lower after the fixes, so a cost of that size in `budgeted` is possible, although release 4 itself held only 100,000/s in pair 1.
+Over pairs 3 and 4, the median is 80,000/s against the first version's 11,250/s, with under half the p99 and under a third of the CPU time at 5,000/s.
+
+### Slow links on 102 validators
+
+A fault test had exceeded 2 s more often after the fixes, on four saturated cores. It gives the proposer and the oldest validators, a fifth in all, 200 ms of delay and 10% loss for 5 s,
+at 240 transfers/s. With nothing else on the same kind of machine, three alternating runs of eight rounds show no slowdown. The figures are those of a client without failover at the healthy nodes.
+
+| Cores | Build | Slowest transfer of each run, ms | Median of the rounds' slowest | Rounds over 2 s |
+| --- | --- | --- | --- | --- |
+| 8 | `fda7aa73` | 969, 814, 930 | 717 | 0 of 24 |
+| 8 | `17d487fc` | 1,065, 779, 899 | 716 | 0 of 24 |
+| 4 | `fda7aa73` | 2,231, 1,597, 971 | 903 | 2 of 24 |
+| 4 | `17d487fc` | 1,485, 1,823, 1,520 | 806 | 0 of 24 |
