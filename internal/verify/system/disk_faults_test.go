@@ -114,7 +114,7 @@ func (w *world) replaceDirectory(target *computer, path string, createPlaceholde
 	err = target.ChangeDisk(func() error {
 		ensureDirectory(filepath.Dir(diskPath))
 		if err := os.Rename(path, diskPath); err != nil {
-			return err
+			return errors.Join(err, os.RemoveAll(parent)) // The empty parents of diskPath would count as a node's data.
 		}
 		return createPlaceholder()
 	})
