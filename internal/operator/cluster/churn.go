@@ -198,12 +198,10 @@ type churnTurn struct {
 }
 
 // beginTurn returns nil if the turn is skipped. backlog is the scheduled time of the turns that were
-// taken on the same observation.
+// taken on the same observation. It must run on the goroutine of observeNodes, and holds no mutex while it calls hosts.
 func (c *churner) beginTurn(ctx context.Context, observed observe.Observation, backlog time.Duration) (turn *churnTurn, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if backlog > maxChurnBacklog {
-		c.report.Skipped++
+		c.countSkippedTurn()
 		return nil, nil
 	}
 	turn = &churnTurn{}
@@ -221,7 +219,8 @@ func (c *churner) beginTurn(ctx context.Context, observed observe.Observation, b
 	})
 	if err != nil {
 		if turn.endCommand(); errors.Is(err, plan.ErrNoRoom) {
-			c.report.Skipped, err = c.report.Skipped+1, nil
+			c.countSkippedTurn()
+			return nil, nil
 		}
 		return nil, err
 	}
@@ -229,6 +228,12 @@ func (c *churner) beginTurn(ctx context.Context, observed observe.Observation, b
 		c.joinCount++
 	}
 	return turn, nil
+}
+
+func (c *churner) countSkippedTurn() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.Skipped++
 }
 
 func (c *churner) runTurn(turn *churnTurn, reportProgress func(string, ...any)) {
