@@ -204,3 +204,58 @@ Three runs of CI during the work on speed each had seeds 1 to 700:
 | d4be50dd | | 1.06 s |
 | e61d5133 | 616, a look-up at a busy archive beside a silent peer, like 51191 | 0.85 s |
 | 17673fac, with the fix of that and 12 further seeds | | 0.85 s |
+
+## The last batches
+
+Five of 6,328 runs failed, and 3,928 of the runs had new seeds. None failed for a late transfer, a loss or a wrong answer. None of 300 further runs with proposer faults failed.
+CI's 712 seeds passed on two further commits. So there is still no series of 3,000 runs, half of them new, without a failure.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 700224 | [The test counted an unused copy](bugs/bug-system-test-counts-unused-copy.md) | Corrected |
+| 740928 | [The test counted the remains of a failed unmount](bugs/bug-system-test-counts-failed-unmount.md) | Corrected |
+| 741323 | [`churn` held a mutex during calls](bugs/bug-churn-holds-mutex-during-calls.md) | Fixed |
+| 741123 | [An interrupted `add` across a rollback](bugs/bug-add-across-rollback-leaves-node.md) | Open |
+| 741325 | A node that one directory had added left through its control file, and `drain` in the other had never seen it: `unseen-node-cannot-be-drained` | Open |
+
+| Commit | Seeds | Runs | Failed | Slowest transfer |
+| --- | --- | --- | --- | --- |
+| 647bfd79 | 700001–700028 | 28 |  | 0.51 s |
+| 647bfd79 | 700101–700300 | 200 | 700224 | 0.84 s |
+| 647bfd79 | 700301–700400, default verification | 100 |  | 0.52 s |
+| 647bfd79 | 700401–700600 | 200 |  | 0.66 s |
+| 647bfd79 | 700601–700700, default verification | 100 |  | 0.97 s |
+| 647bfd79 | 700701–700900 | 200 |  | 0.79 s |
+| 647bfd79 | 700901–701000, default verification | 100 |  | 0.69 s |
+| 647bfd79 | 701001–701200 | 200 |  | 0.67 s |
+| 647bfd79 | 701201–701300, default verification | 100 |  | 0.61 s |
+| 647bfd79 | 701301–701500 | 200 |  | 0.92 s |
+| 647bfd79 | 701501–701600, default verification | 100 |  | 0.56 s |
+| 647bfd79 | 1–300 | 300 |  | 1.10 s |
+| 647bfd79 | 301–600 | 300 |  | 1.37 s |
+| 647bfd79 | 601–900 | 300 |  | 0.76 s |
+| 647bfd79 | 901–1200 | 300 |  | 0.80 s |
+| 647bfd79 | 1201–1500 | 300 |  | 0.66 s |
+| fcb1ea3a | 720001–720200 | 200 |  | 0.86 s |
+| fcb1ea3a | 720201–720300, default verification | 100 |  | 0.62 s |
+| fcb1ea3a | 1–300 | 300 |  | 0.89 s |
+| fcb1ea3a | 720301–720500 | 200 |  | 0.86 s |
+| fcb1ea3a | 720501–720600, default verification | 100 |  | 0.52 s |
+| fcb1ea3a | 301–600 | 300 |  | 0.85 s |
+| fcb1ea3a | 720601–720800 | 200 |  | 1.10 s |
+| fcb1ea3a | 720801–720900, default verification | 100 |  | 0.66 s |
+| aee7ddd3 | 740001–740200 | 200 |  | 0.79 s |
+| aee7ddd3 | 740201–740300, default verification | 100 |  | 0.88 s |
+| aee7ddd3 | 1–300 | 300 |  | 0.82 s |
+| aee7ddd3 | 740301–740500 | 200 |  | 1.12 s |
+| 87ab00ce | 740501–740600, default verification | 100 |  | 0.80 s |
+| 87ab00ce | 730001–730075, 12 proposer faults in layout 3,2,5,1,30 | 75 |  | 1.01 s |
+| 87ab00ce | 730101–730175, 12 proposer faults in layout 5,3,5,0,30, default verification | 75 |  | 1.03 s |
+| 87ab00ce | 730201–730275, 12 proposer faults in layout 5,1,5,5,10 | 75 |  | 0.65 s |
+| 87ab00ce | 730301–730375, 12 proposer faults in layout 4,3,7,1,30 | 75 |  | 0.94 s |
+| 87ab00ce | 740601–740800 | 200 |  | 0.70 s |
+| 87ab00ce | 740801–740900, default verification | 100 |  | 0.61 s |
+| 87ab00ce | 740901–741100 | 200 | 740928 | 0.69 s |
+| 87ab00ce | 741101–741200, default verification | 100 | 741123 | 0.59 s |
+| 87ab00ce | 741201–741400 | 200 | 741323, 741325 | 1.12 s |
+| 87ab00ce | 741401–741500, default verification | 100 |  | 0.55 s |
